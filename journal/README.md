@@ -57,6 +57,8 @@ So do the [defects that were only suspected](suspected-defects.md).
 
 - [Executing 150,000 payments a second in half a core](executor.md)
 - [The throughput of the execution pipeline](execution-pipeline.md)
+- [What a restart costs](restarts.md)
+- [Why resident memory grew while the live heap was flat](resident-memory.md)
 - [One copy of the state, and snapshots without a pause](one-copy-of-the-state.md)
 - [Instant payments and returns](clearing-rules.md)
 - [Certificates of results, and where execution resumes](result-certificates.md)
