@@ -60,8 +60,9 @@ impl Payment {
             .receipt
             .as_ref()
             .map(|receipt| &receipt.transaction);
-        // A marker must last as long as the holder.
-        let business_date = Some(first_date).max(holder.and_then(Transaction::get_business_date));
+        // A marker must last as long as the holder, and as this payment's date is accepted.
+        let business_date = (Some(first_date).max(self.details.business_date))
+            .max(holder.and_then(Transaction::get_business_date));
         let create_marker = |reuse: Reuse| {
             let is_marked = |claim: &Claim| {
                 matches!(reuse, Reuse::Id)

@@ -212,7 +212,7 @@ impl Agent<'_> {
             return Ok(Finding::Found(payment));
         };
         let holder = (payment.decision.receipt.as_ref()).unwrap_or(&payment.receipt);
-        let may_lack_markers = self.may_outlive_markers(holder);
+        let may_lack_markers = self.may_lack_markers(inquiry, holder);
         for claim in inquiry.list_claims(self.member) {
             let Some(marker) = reuse.derive_claim(&claim) else {
                 return Ok(Finding::Found(payment));
@@ -230,10 +230,13 @@ impl Agent<'_> {
         ))))
     }
 
-    /// Returns whether a reuse marker that was made after `holder` can have expired. No resending renews it.
-    fn may_outlive_markers(self, holder: &SettlementReceipt) -> bool {
+    /// Returns whether the reuse marker of a payment that `inquiry` may mean can have expired. No resending renews
+    /// it. It is dated neither before `holder` nor before that payment.
+    fn may_lack_markers(self, inquiry: &Inquiry, holder: &SettlementReceipt) -> bool {
         let block_day = Day::from_timestamp_ms(holder.proof.header.timestamp_ms);
-        let marker_date = (holder.transaction.get_business_date()).max(Some(block_day));
+        let marker_date = (holder.transaction.get_business_date())
+            .max(Some(block_day))
+            .max(inquiry.reference.dates.iter().copied().min());
         marker_date < self.genesis.find_first_remembered_day(self.now_ms)
     }
 

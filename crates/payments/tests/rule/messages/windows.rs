@@ -138,10 +138,7 @@ fn the_date_of_a_duplicate_does_not_select_a_resending_of_its_holder() {
     };
     let (statuses, mut banks) = send_on_two_days(&payment, [&resending, &duplicate]);
     assert_eq!(statuses, ["ACSC", "RJCT AM05"]);
-    let request = resending.format_status_request("");
-    assert_eq!(banks.post_message(0, &request), "ACSC");
-    // A marker of a reused UETR would have expired by now.
-    for (uetr, expected) in [("", "PDNG NARR"), (UETR, "PDNG NARR")] {
+    for (uetr, expected) in [("", "PDNG NARR"), (UETR, "ACSC")] {
         let quotation = Fields {
             uetr: uetr.into(),
             end_to_end_id: duplicate.end_to_end_id.clone(),
