@@ -10,4 +10,4 @@
 
 **Test.** None at the gateway, since no test has a lying validator there. `crates/client/tests/client/lookups.rs` tests the quorum of denials.
 
-**Cost.** f + 1 calls for each such request, instead of one. A request that quotes an agent or a UETR needs none if it finds the own payment.
+**Cost.** f + 1 calls for each such request, instead of one. Four messages of 1,000 such requests took 20 and 21 s on a loaded host, and 3.3 s before. By the client's limit of 1,000 further calls a second, one such message times out on 64 validators. A request that quotes an agent or a UETR needs none if it finds the own payment.
