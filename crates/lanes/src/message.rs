@@ -39,6 +39,17 @@ impl Ticket {
     pub const NONE: Self = Self(0);
     /// The ticket of an ordered batch that is sent to a subscriber.
     pub const SUBSCRIBED: Self = Self(u64::MAX);
+    /// The two highest bits of a ticket whose answers are to be sent at [`crate::Priority::Live`], with or
+    /// without credit. A source that ignores them still answers.
+    const LIVE_PREFIX: u64 = 1;
+
+    pub(crate) fn new(serial: u64, is_live: bool) -> Self {
+        Self(serial | (u64::from(is_live) * Self::LIVE_PREFIX) << 62)
+    }
+
+    pub(crate) fn is_live(self) -> bool {
+        self.0 >> 62 == Self::LIVE_PREFIX
+    }
 }
 
 /// The first eight bytes of a batch's digest. It only guides the choice of a source.

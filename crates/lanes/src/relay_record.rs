@@ -11,7 +11,7 @@ use crate::routing::Route;
 
 /// A copy that its target has not reported within this time of its finality counts as delivered.
 /// Before that, a target may not even know of the batch.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// In each interval of that length, a failure rate falls by this share, so that every relay is tried again.
 const FAILURE_DECAY: f64 = 0.01;
 /// The weight of the latest copy in a failure rate.

@@ -1,4 +1,6 @@
-//! The bytes of batches that a node has sent and received, by cause.
+//! The bytes of batches that a node has sent and received, by cause, and the limits that bind them.
+
+use std::time::Duration;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Cause {
@@ -45,21 +47,58 @@ impl Cause {
     ];
 }
 
+/// What keeps a due request for an ordered batch from being sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FetchLimit {
+    /// What the live batches leave of the ingress rate.
+    Ingress,
+    /// The ingress rate of [`crate::Priority::CatchUp`].
+    CatchUp,
+    /// Fetched batches wait for the verifiers or the disk.
+    Verification,
+}
+
+impl FetchLimit {
+    const ALL: [(Self, &'static str); 3] = [
+        (Self::Ingress, "ingress"),
+        (Self::CatchUp, "catch_up"),
+        (Self::Verification, "verification"),
+    ];
+}
+
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Traffic([u64; Cause::ALL.len()]);
+pub struct Traffic {
+    bytes: [u64; Cause::ALL.len()],
+    wait_times: [Duration; FetchLimit::ALL.len()],
+    /// The requests that a source has neither answered nor declined.
+    pub pending_request_count: usize,
+    /// The share of the paced rate at which blocks are ordered while many validators lack them.
+    pub starvation_share: f64,
+}
 
 impl Traffic {
     pub(crate) fn add_bytes(&mut self, cause: Cause, size_bytes: usize) {
-        self.0[cause as usize] += size_bytes as u64;
+        self.bytes[cause as usize] += size_bytes as u64;
     }
 
+    pub(crate) fn add_wait_time(&mut self, limit: FetchLimit, time: Duration) {
+        self.wait_times[limit as usize] += time;
+    }
+
+    /// Adds the bytes of `other`.
     pub(crate) fn add_traffic(mut self, other: &Self) -> Self {
-        (self.0.iter_mut().zip(other.0)).for_each(|(total, size_bytes)| *total += size_bytes);
+        (self.bytes.iter_mut().zip(other.bytes))
+            .for_each(|(total, size_bytes)| *total += size_bytes);
         self
     }
 
     pub fn get_bytes(&self, cause: Cause) -> u64 {
-        self.0[cause as usize]
+        self.bytes[cause as usize]
+    }
+
+    /// Iterates over the name of each limit, and the time for which requests have waited for it.
+    pub fn iter_wait_times(&self) -> impl Iterator<Item = (&'static str, Duration)> {
+        (FetchLimit::ALL.into_iter()).map(|(limit, name)| (name, self.wait_times[limit as usize]))
     }
 
     /// Iterates over the name and the bytes of each cause.

@@ -286,9 +286,7 @@ fn run_with_false_starvation(load: &mut Load, duration_s: u64) {
     }
 }
 
-/// A known issue: a validator counts as starving for as long as others report low heights, even once it is current.
 #[test]
-#[should_panic(expected = "a past outage still lowers the ordered rate")]
 fn rate_under_attack_returns_after_a_correct_validator_has_caught_up() {
     const LAGGING: usize = 4;
     let mut load = Load::with_link(7, 12.5e6, 0, |_, _| 10);
@@ -332,9 +330,7 @@ fn measure_ordered_share_of_bare_quorum(size: usize) -> f64 {
     share
 }
 
-/// A known issue: the windows exempt an eighth of the committee, which is no validator below 8.
 #[test]
-#[should_panic(expected = "ordering waits for the catch-up of a survivor")]
 fn small_bare_quorum_orders_the_load_while_a_survivor_catches_up() {
     let share = measure_ordered_share_of_bare_quorum(9);
     assert!(share > 0.8, "9 validators order {share} of the load");
@@ -380,9 +376,7 @@ fn is_lost_push_reported(outage_s: u64) -> bool {
     is_reported.get()
 }
 
-/// A known issue: a miss is reported when its fetch starts, which is after the fetches of all older blocks.
 #[test]
-#[should_panic(expected = "a validator that catches up reported no lost push")]
 fn validator_reports_a_lost_push_while_it_catches_up() {
     assert!(
         is_lost_push_reported(0),
@@ -423,9 +417,7 @@ fn measure_duplicate_share(link_shares: [f64; 2]) -> f64 {
     duplicate_bytes / (fetched_bytes + duplicate_bytes)
 }
 
-/// A known issue: an attempt times out while its answer is in the source's send queue, and is repeated.
 #[test]
-#[should_panic(expected = "queued answers were fetched again")]
 fn catch_up_under_a_varying_ingress_limit_fetches_each_batch_once() {
     let share = measure_duplicate_share([0.1375; 2]);
     assert!(
@@ -437,4 +429,111 @@ fn catch_up_under_a_varying_ingress_limit_fetches_each_batch_once() {
         share < 0.1,
         "queued answers were fetched again: {share} of the bytes were duplicates"
     );
+}
+
+/// The last correct validator of a network with the link ratio of the workload `main`. It has no clients.
+const LAGGARD: usize = 8;
+const LAGGARD_LINK_BYTES_PER_SECOND: f64 = 50e6;
+const LAGGARD_LEDGER_BYTES_PER_SECOND: f64 = 15.6e6;
+
+/// Nine of 16 validators are correct. The others acknowledge, and report height 0 if `has_liars`.
+fn create_laggard_load(has_liars: bool) -> Load {
+    let mut load = Load::with_link(16, LAGGARD_LINK_BYTES_PER_SECOND, 30, |node, peer| {
+        10 + (node * 7 + peer * 13 + node * peer) as u64 % 31
+    });
+    (load.owners[..LAGGARD].iter_mut())
+        .for_each(|owner| owner.bytes_per_second = LAGGARD_LEDGER_BYTES_PER_SECOND / 8.0);
+    load.cluster.filter = create_laggard_filter(has_liars, 0);
+    load.run_for_ms(2_000);
+    load
+}
+
+/// Also drops `loss_percent` of the batches that are pushed to the laggard. At 100, it drops the answers too.
+fn create_laggard_filter(has_liars: bool, loss_percent: usize) -> cluster::Filter {
+    let mut push_count = 0;
+    Box::new(move |sender, receiver, mut message| {
+        match &mut message {
+            Message::Status(status) if has_liars && sender > LAGGARD => {
+                status.assembled_height = Height(0)
+            }
+            Message::Fetched { .. } if receiver == LAGGARD && loss_percent == 100 => return None,
+            Message::Batch { .. } if receiver == LAGGARD => {
+                push_count += 1;
+                if push_count * 37 % 100 < loss_percent {
+                    return None;
+                }
+            }
+            _ => {}
+        }
+        Some(message)
+    })
+}
+
+/// Returns how long the laggard takes to be within 500 ms of the head again, or `timeout`.
+fn measure_catch_up_time(load: &mut Load, timeout: Duration) -> Duration {
+    let start = load.cluster.now;
+    while load.cluster.now < start + timeout {
+        load.run_for_ms(100);
+        let height = load.cluster.nodes[LAGGARD].assembled_height;
+        let finalized_at = load.finality_times.get(height.0 as usize);
+        if finalized_at.is_none_or(|&time| load.cluster.now - time < Duration::from_millis(500)) {
+            break;
+        }
+    }
+    let traffic = load.cluster.nodes[LAGGARD].machine.get_traffic();
+    println!("{:?}: {traffic:?}", load.cluster.now - start);
+    load.cluster.now - start
+}
+
+/// The link carries the missed 6 s in 3.5 s.
+#[test]
+fn requests_for_headers_do_not_take_the_budget_of_a_catch_up() {
+    for has_liars in [false, true] {
+        let mut load = create_laggard_load(has_liars);
+        load.cluster.header_requesters = 9..13;
+        run_with_isolated_node(&mut load, LAGGARD, 6);
+        let time = measure_catch_up_time(&mut load, Duration::from_secs(20));
+        assert!(
+            time < Duration::from_secs(6),
+            "has_liars = {has_liars}: the catch-up took {time:?}"
+        );
+    }
+}
+
+/// On a host with noisy delays, rate control leaves catch-up a quarter of the live rate.
+#[test]
+fn oldest_gap_is_not_bound_by_the_catch_up_limit() {
+    for (has_liars, is_isolated) in [(false, true), (true, true), (true, false)] {
+        let mut load = create_laggard_load(has_liars);
+        let catch_up_ingress = 0.25 * 0.7 * LAGGARD_LEDGER_BYTES_PER_SECOND;
+        load.cluster.links.catch_up_ingress = Some((LAGGARD, catch_up_ingress as usize / 1_000));
+        let rates = PacedRates {
+            catch_up_ingress,
+            ..PacedRates::from_link_rate(PACED_SHARE * LAGGARD_LINK_BYTES_PER_SECOND)
+        };
+        (load.cluster).deliver_input(LAGGARD, Input::PacedRates(rates));
+        if is_isolated {
+            run_with_isolated_node(&mut load, LAGGARD, 6);
+        } else {
+            // It hears the liars, so the blocks do not count as spread.
+            load.cluster.filter = create_laggard_filter(has_liars, 100);
+            load.run_for_ms(6_000);
+        }
+        load.cluster.filter = create_laggard_filter(has_liars, 30);
+        let time = measure_catch_up_time(&mut load, Duration::from_secs(40));
+        assert!(
+            time < Duration::from_secs(10),
+            "has_liars = {has_liars}, is_isolated = {is_isolated}: the catch-up took {time:?}"
+        );
+    }
+}
+
+#[test]
+fn ledger_keeps_its_rate_while_a_validator_catches_up_beside_f_liars() {
+    let mut load = create_laggard_load(true);
+    let share = measure_ordered_share(&mut load, |load| {
+        run_with_isolated_node(load, LAGGARD, 6);
+        load.run_for_ms(2_000);
+    });
+    assert!(share > 0.9, "{share} of the load is ordered");
 }

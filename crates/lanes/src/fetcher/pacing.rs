@@ -1,35 +1,60 @@
 //! How much may be requested: what live batches leave of the ingress rate, whatever the round trip.
+//!
+//! Rate control can leave [`crate::Priority::CatchUp`] a quarter of the live rate, which is less than a
+//! validator may miss of the new batches. So a part of a catch-up is requested at the priority of those.
 
 use std::time::Duration;
 
 use vatrena_flow::{RateLimit, RateLimiter, RateMeter};
 use vatrena_types::ValidatorIndex;
 
-use crate::PacedRates;
+use crate::{PacedRates, budget::LEDGER_AVERAGING_TIME, traffic::FetchLimit};
 
 /// The share of the ingress rate that fetching gets whatever the live rate.
 const MIN_FETCH_SHARE: f64 = 0.1;
+/// A validator that is behind receives up to this multiple of the ledger's rate at live priority.
+const LIVE_LEDGER_FACTOR: f64 = 2.0;
+const LONG_AVERAGING_TIME: Duration = Duration::from_secs(30);
 const REQUEST_BURST: Duration = Duration::from_millis(100);
 const INITIAL_BATCH_BYTES: f64 = 65_536.0;
 /// The weight of the latest batch in a lane's mean size.
 const SIZE_SMOOTHING: f64 = 0.125;
 
+/// The limit that a request is charged to, besides that of all requests.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    Urgent,
+    /// For an old block, at the priority of new batches.
+    Live,
+    CatchUp,
+}
+
 #[derive(Debug)]
 pub(crate) struct Pacer {
     pub rates: PacedRates,
     live_rate: RateMeter,
+    /// Estimated from the finalized headers, so it does not fall when pushes are lost.
+    /// The second meter outlasts a stall, which may be waiting for this node.
+    ordered_rates: [RateMeter; 2],
     /// Charged with an estimate while a range is outstanding, and with each batch that arrives.
     limiter: RateLimiter,
+    /// The same for [`Pace::Live`] and [`Pace::CatchUp`].
+    live_limiter: RateLimiter,
+    catch_up_limiter: RateLimiter,
     /// For each lane, the mean size of its ordered or fetched batches. An owner can distort only its own.
     mean_batch_bytes: Vec<Option<f64>>,
 }
 
 impl Pacer {
     pub fn new(lane_count: usize, ingress_bytes_per_second: f64) -> Self {
+        let limiter = RateLimiter::new(RateLimit::per_second(1, 1));
         Self {
             rates: PacedRates::from_link_rate(ingress_bytes_per_second),
             live_rate: RateMeter::default(),
-            limiter: RateLimiter::new(RateLimit::per_second(1, 1)),
+            ordered_rates: [LEDGER_AVERAGING_TIME, LONG_AVERAGING_TIME].map(RateMeter::new),
+            limiter,
+            live_limiter: limiter,
+            catch_up_limiter: limiter,
             mean_batch_bytes: vec![None; lane_count],
         }
     }
@@ -38,13 +63,18 @@ impl Pacer {
         self.mean_batch_bytes.resize(lane_count, None);
     }
 
-    /// Counts a received batch. `is_fetched` holds for the first copy of an ordered one, on request.
-    pub fn record_arrival(&mut self, now: Duration, size_bytes: usize, is_fetched: bool) {
-        if is_fetched {
-            self.limiter.consume_tokens(now, size_bytes as u64);
-        } else {
-            self.live_rate.add_bytes(now, size_bytes);
+    /// Counts a received batch. `pace` is `Some` for the first copy of an ordered one, on request.
+    pub fn record_arrival(&mut self, now: Duration, size_bytes: usize, pace: Option<Pace>) {
+        match pace {
+            Some(pace) => self.charge_estimate(now, pace, size_bytes as u64),
+            None => self.live_rate.add_bytes(now, size_bytes),
         }
+    }
+
+    /// Counts the batches of `lane` that have just been finalized.
+    pub fn record_ordered(&mut self, now: Duration, lane: ValidatorIndex, batch_count: u64) {
+        let size_bytes = batch_count as f64 * self.mean_batch_bytes[lane].unwrap_or(0.0);
+        (self.ordered_rates.iter_mut()).for_each(|rate| rate.add_bytes(now, size_bytes as usize));
     }
 
     pub fn record_size(&mut self, lane: ValidatorIndex, size_bytes: usize) {
@@ -61,29 +91,61 @@ impl Pacer {
         (ingress_rate - self.live_rate.get_rate(now)).max(MIN_FETCH_SHARE * ingress_rate)
     }
 
-    /// Adapts the pace to the live rate, and to the priority at which the next answers arrive.
-    pub fn update_rate(&mut self, now: Duration, is_catch_up: bool) {
-        let max_rate = if is_catch_up {
-            self.rates.catch_up_ingress
-        } else {
-            f64::MAX
+    /// Adapts the limits to the live rate.
+    pub fn update_limits(&mut self, now: Duration) {
+        let (spare_rate, live_rate) = (self.get_spare_rate(now), self.live_rate.get_rate(now));
+        let ledger_rate = (self.ordered_rates.iter())
+            .fold(live_rate, |rate, meter| rate.max(meter.get_rate(now)));
+        for (limiter, rate) in [
+            (&mut self.limiter, spare_rate),
+            (
+                &mut self.live_limiter,
+                LIVE_LEDGER_FACTOR * ledger_rate - live_rate,
+            ),
+            (&mut self.catch_up_limiter, self.rates.catch_up_ingress),
+        ] {
+            let limit = RateLimit::with_burst_duration(rate as u64, REQUEST_BURST);
+            limiter.set_limit(now, limit);
+        }
+    }
+
+    /// Returns the first of `paces` at which a request may be sent.
+    pub fn select_pace(&self, now: Duration, paces: &[Pace]) -> Result<Pace, FetchLimit> {
+        if !self.limiter.has_tokens(now) {
+            return Err(FetchLimit::Ingress);
+        }
+        let has_tokens = |pace: &Pace| match pace {
+            Pace::Urgent => true,
+            Pace::Live => self.live_limiter.has_tokens(now),
+            Pace::CatchUp => self.catch_up_limiter.has_tokens(now),
         };
-        let limit = RateLimit::with_burst_duration(
-            self.get_spare_rate(now).min(max_rate) as u64,
-            REQUEST_BURST,
-        );
-        self.limiter.set_limit(now, limit);
+        (paces.iter().copied().find(has_tokens)).ok_or(FetchLimit::CatchUp)
     }
 
-    pub fn admits_request(&self, now: Duration) -> bool {
-        self.limiter.has_tokens(now)
+    /// Returns whether the answers must not travel at [`crate::Priority::CatchUp`], as those without credit do.
+    pub fn needs_live_priority(&self, now: Duration, pace: Pace) -> bool {
+        match pace {
+            // It is not paced by that limit. On a full link, it would only displace pushes.
+            Pace::Urgent => self.rates.catch_up_ingress < self.get_spare_rate(now),
+            Pace::Live => true,
+            Pace::CatchUp => false,
+        }
     }
 
-    pub fn charge_estimate(&mut self, now: Duration, size_bytes: u64) {
-        self.limiter.consume_tokens(now, size_bytes);
+    fn iter_limiters(&mut self, pace: Pace) -> impl Iterator<Item = &mut RateLimiter> {
+        let own_limiter = match pace {
+            Pace::Urgent => None,
+            Pace::Live => Some(&mut self.live_limiter),
+            Pace::CatchUp => Some(&mut self.catch_up_limiter),
+        };
+        own_limiter.into_iter().chain([&mut self.limiter])
     }
 
-    pub fn refund_estimate(&mut self, now: Duration, size_bytes: u64) {
-        self.limiter.refund_tokens(now, size_bytes);
+    pub fn charge_estimate(&mut self, now: Duration, pace: Pace, size_bytes: u64) {
+        (self.iter_limiters(pace)).for_each(|limiter| limiter.consume_tokens(now, size_bytes));
+    }
+
+    pub fn refund_estimate(&mut self, now: Duration, pace: Pace, size_bytes: u64) {
+        (self.iter_limiters(pace)).for_each(|limiter| limiter.refund_tokens(now, size_bytes));
     }
 }

@@ -182,7 +182,11 @@ impl<L: Copy> Lanes<L> {
         let Some((parent, bytes)) = batch else {
             return self.drop_transfer(transfer);
         };
-        let priority = transfer.class.get_priority();
+        // A validator's gaps must not rank below the newer batches that are pushed to it.
+        let priority = match ticket.is_live() && self.is_voter(peer) {
+            true => Priority::Live,
+            false => transfer.class.get_priority(),
+        };
         (self.actions).push_back(Action::Send(
             peer,
             priority,

@@ -33,6 +33,8 @@ pub struct Links {
     pub bytes_per_tick: usize,
     /// A node that receives less, and what it may receive in one tick.
     pub narrow_ingress: Option<(usize, usize)>,
+    /// A node whose rate control limits [`Priority::CatchUp`], and what it may receive of that in one tick.
+    pub catch_up_ingress: Option<(usize, usize)>,
     /// The nodes on slower links, and what each may send and receive in one tick.
     pub slow_nodes: BTreeMap<usize, usize>,
     pub isolated_nodes: BTreeSet<usize>,
@@ -55,6 +57,7 @@ impl Links {
             turns: vec![Default::default(); size],
             bytes_per_tick: usize::MAX,
             narrow_ingress: None,
+            catch_up_ingress: None,
             slow_nodes: BTreeMap::new(),
             isolated_nodes: BTreeSet::new(),
             jitter_ms: 0,
@@ -109,6 +112,11 @@ impl Links {
         }
         self.tick_count += 1;
         for priority in 0..3 {
+            if let Some((node, size_bytes)) = self.catch_up_ingress
+                && priority == Priority::CatchUp as usize
+            {
+                ingress_bytes[node] = ingress_bytes[node].min(size_bytes);
+            }
             for sender in (0..size).map(|offset| (self.tick_count + offset) % size) {
                 let (turns, mut blocked) = (&mut self.turns[sender][priority], Vec::new());
                 while egress_bytes[sender] > 0

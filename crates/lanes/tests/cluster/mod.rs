@@ -7,11 +7,12 @@ pub mod load;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
 use bytes::Bytes;
-use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered, Status};
+use vatrena_lanes::{Action, Config, Input, Lanes, Message, Priority, Recovered, Status, Ticket};
 use vatrena_types::{
     Batch, BatchId, BlockHeader, Digest, Height, PeerIndex, Transaction, ValidatorIndex,
     testing::{TestNetwork, extend_block},
@@ -21,9 +22,11 @@ use self::links::Links;
 
 pub const LINK_DELAY: Duration = Duration::from_millis(20);
 const TICK: Duration = Duration::from_millis(1);
+/// The answer to a request for 256 headers.
+const HEADER_CHUNK_BYTES: usize = 129_000;
 
 /// Returns what the receiver gets of a message, given the sender and the receiver.
-type Filter = Box<dyn FnMut(usize, usize, Message) -> Option<Message>>;
+pub type Filter = Box<dyn FnMut(usize, usize, Message) -> Option<Message>>;
 
 pub struct Node {
     pub machine: Lanes<usize>,
@@ -37,6 +40,7 @@ pub struct Node {
     pub own_tip: Option<BatchId>,
     pub fork_count: usize,
     pub sent_bytes: usize,
+    pub sent_header_bytes: usize,
 }
 
 pub struct Cluster {
@@ -47,6 +51,8 @@ pub struct Cluster {
     pub links: Links,
     /// The machines of this many validators, from the last, do not run.
     pub muted_count: usize,
+    /// The validators that request headers from all others without pause.
+    pub header_requesters: Range<usize>,
     /// The batches that have an invalid transaction.
     pub invalid_batches: BTreeSet<BatchId>,
     /// The addresses of the batches whose bodies are padding, which pass verification unread.
@@ -75,6 +81,7 @@ impl Cluster {
             network,
             links: Links::new(size),
             muted_count: 0,
+            header_requesters: 0..0,
             false_height: None,
             invalid_batches: BTreeSet::new(),
             padded_batches: BTreeSet::new(),
@@ -107,6 +114,7 @@ impl Cluster {
             own_tip: None,
             fork_count: 0,
             sent_bytes: 0,
+            sent_header_bytes: 0,
         }
     }
 
@@ -259,7 +267,26 @@ impl Cluster {
         }
     }
 
+    /// As the bulk plane does: it releases all admitted requests before any answer is charged, and
+    /// before the lanes run.
+    fn answer_header_requests(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let budget = node.machine.get_serving_budget();
+        let peers: Vec<_> = (self.header_requesters.clone())
+            .filter(|&peer| peer != index && budget.admits_peer(self.now, PeerIndex(peer)))
+            .collect();
+        for peer in peers {
+            budget.charge_answer(self.now, PeerIndex(peer), HEADER_CHUNK_BYTES);
+            node.sent_header_bytes += HEADER_CHUNK_BYTES;
+            // A message that the receiver ignores stands for the headers.
+            let (ticket, holders) = (Ticket::NONE, Vec::new());
+            let message = Message::Declined { ticket, holders };
+            (self.links).send_frame(index, peer, Priority::Repair, HEADER_CHUNK_BYTES, message);
+        }
+    }
+
     fn step_node(&mut self, index: usize) {
+        self.answer_header_requests(index);
         while let Some(header) = self.nodes[index]
             .machine
             .get_next_block_height()

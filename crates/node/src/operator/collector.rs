@@ -267,6 +267,7 @@ impl StatusCollector {
                 0
             });
         let open_sync = find_oldest_sync(&context.directory.get_data_directory());
+        let traffic = *status.batch_traffic.lock();
         let mut report = StatusReport {
             version: STATUS_VERSION,
             network_name: membership.genesis.name.clone(),
@@ -302,9 +303,14 @@ impl StatusCollector {
             missing_heights: context.log.get_missing_heights(),
             assembled_transaction_count: status.assembled_transaction_count.get(),
             assembled_bytes: status.assembled_bytes.get(),
-            batch_bytes: (status.batch_traffic.lock().iter_causes())
+            batch_bytes: (traffic.iter_causes())
                 .map(|(cause, size_bytes)| (cause.to_owned(), size_bytes))
                 .collect(),
+            fetch_waits_ms: (traffic.iter_wait_times())
+                .map(|(limit, time)| (limit.to_owned(), time.as_millis() as u64))
+                .collect(),
+            pending_fetch_count: traffic.pending_request_count as u64,
+            starvation_percent: (100.0 * traffic.starvation_share).round() as u64,
             bulk_bytes_sent: status.bulk_bytes_sent.get(),
             bulk_bytes_received: status.bulk_bytes_received.get(),
             index: *status.index.lock(),

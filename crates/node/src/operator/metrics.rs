@@ -90,6 +90,8 @@ fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
         ("missing_blocks", "Blocks below a transferred snapshot that the node has yet to fetch", Value::from_integer(report.missing_heights.as_ref().map_or(0, |heights| *heights.end() + 1 - *heights.start()))),
         ("finality_age_seconds", "Time since a block was finalized", Value::from_milliseconds(report.finality_age_ms)),
         ("assembly_lag_seconds", "How long a finalized block has waited for its data", Value::from_milliseconds(report.waits.assembly_ms)),
+        ("pending_fetches", "Requests for batches that a source has neither answered nor declined", Value::from_integer(report.pending_fetch_count)),
+        ("starvation_ratio", "Share of the paced rate at which blocks are ordered while many validators lack them; it falls while they wait for old batches", Value::Gauge(report.starvation_percent as f64 / 100.0)),
         ("execution_lag_seconds", "How long a stored block has waited for execution", Value::from_milliseconds(report.waits.execution_ms)),
         ("certification_lag_seconds", "How long an executed block has waited for its result certificate", Value::from_milliseconds(report.waits.certification_ms)),
         ("own_stall_seconds", "Longest pause of this node in the last 10 s", Value::from_milliseconds(report.own_stall_ms)),
@@ -227,6 +229,9 @@ fn list_tables(report: &StatusReport) -> Vec<Vec<Row<'_>>> {
         ])).collect(),
         report.batch_bytes.iter().map(|(cause, &size_bytes)| (label("cause", cause), vec![
             ("batch_bytes", "Bytes of batches. Sent: direct as the owner, relayed, served on request from the peer's credit, served_spare from spare capacity; shed is not relayed for lack of capacity. Received: pushed and fetched as the first copy, duplicate, discarded. Estimated requests: declined, timed_out, hedged", Value::Counter(size_bytes)),
+        ])).collect(),
+        report.fetch_waits_ms.iter().map(|(limit, &time_ms)| (label("limit", limit), vec![
+            ("fetch_wait_milliseconds", "How long due requests for ordered batches have waited: for what live batches leave of the ingress rate, for the catch_up rate, or for verification and the disk. A node that lags without waiting waits for its sources", Value::Counter(time_ms)),
         ])).collect(),
         api.refusal_counts.iter().map(|(cause, &count)| (label("cause", cause), vec![
             ("api_refusals", "Refused submissions", Value::Counter(count)),

@@ -102,6 +102,15 @@ pub struct StatusReport {
     /// The bytes of batches that were sent or received, by cause.
     #[serde(default)]
     pub batch_bytes: std::collections::BTreeMap<String, u64>,
+    /// How long due requests for batches have waited, by the limit that bound them.
+    #[serde(default)]
+    pub fetch_waits_ms: std::collections::BTreeMap<String, u64>,
+    /// The requests for batches that a source has neither answered nor declined.
+    #[serde(default)]
+    pub pending_fetch_count: u64,
+    /// The percentage of the paced rate at which blocks are ordered while many validators lack them.
+    #[serde(default)]
+    pub starvation_percent: u64,
     /// This and the next three fields describe the volume of `data/batches`.
     pub disk_available_bytes: u64,
     pub disk_total_bytes: u64,

@@ -157,7 +157,6 @@ impl<L: Copy> BulkPlane<L> {
                 Action::Execution(event),
             ]);
         }
-        // Before the lanes, whose backlog would otherwise take every token of a peer that catches up.
         for (peer, channel, payload) in self
             .forwarder
             .release_requests(now, self.lanes.get_serving_budget())

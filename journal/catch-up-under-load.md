@@ -1,0 +1,48 @@
+# Catching up under load
+
+On 64 hosts, validators with idle cores stayed behind for as long as the load lasted. They received the newest batches, and fetched their few old gaps at 1 to 15 MB/s. Once the load had ended, they stored 415 MB/s.
+
+The lanes' simulation showed none of that until it had requests for headers, and an ingress limit for the priority of catch-up. On a host with noisy delays, rate control lowers that limit to its floor, a quarter of the live rate: 16 to 19 MB/s at the main load.
+
+All figures are from virtual time, in `crates/lanes/tests/lagging.rs`. 16 validators carry 15.6 MB/s on links of 50. One has no clients, and misses 6 s. Seven *liars* report height 0 where that is said.
+
+## The limit of catch-up
+
+The laggard loses 30% of its pushes, and its limit is at the floor. It then misses more than it may fetch.
+
+| Rule | Time to catch up |
+|---|---|
+| All answers without credit travel as catch-up | Never |
+| Requests for old blocks get live priority, up to twice the ledger's rate with the pushes | Never: the urgent answers for lost pushes filled the queues of catch-up, and 897 MB of requests were declined |
+| And every urgent answer has live priority | 7.4 s. But on full links those are mostly duplicates that displace pushes: a slow minority ran at 65% of its links instead of 75% |
+| And urgent answers have it only while the limit of catch-up is below the unused ingress rate (chosen) | 7.8 s; 4.5 to 5.9 s beside liars |
+
+Only the requester knows which limit binds, so it marks the ticket. A source of version 0.6.0 returns the ticket unread, so no message changes.
+The ledger's rate comes from the finalized headers, since the received bytes fall exactly when pushes are lost.
+
+Not built: refusing pushes while a validator lags. It would have no fewer bytes to receive, and a quorum may need its acknowledgements.
+
+## The budget at the sources
+
+Four validators that requested headers without pause took every token before the lanes ran, and the catch-up took 7.9 s. With one budget for batches and one for the other protocols, each of which leaves the other half, it takes 4.0 s; the link needs 3.5.
+
+Each validator also has a reserve at each source, and those of a quorum add up to the ledger's rate. Byzantine validators have it too. On links of 2.2 times the ledger's rate, where they request everything, the p99 until a quorum holds a batch was:
+
+| Reserve | Over 6 to 8 seeds, ms |
+|---|---|
+| None | 363 to 462 |
+| Used before the budget | 313 to 991 |
+| Used after the budget, and only while the uplink has room (chosen) | 336 to 430 |
+| That, and a higher rank for unfinalized batches of the own lane | 344 to 1,148 |
+
+## The windows
+
+With f liars and one laggard, no quorum reports a block. The ledger then ran at 1/64 of the link rate until the laggard was current, as it did with f down and under 8 validators.
+
+| A block is released at the limited rate when | Result |
+|---|---|
+| All but one validator have it | No help beside liars. The slowest of three slow validators no longer counted as starving, and lagged by 31 s |
+| This node has it | A batch's age could no longer count from the reports, so slow links everywhere would look like starvation |
+| This node and half of a quorum have it (chosen) | The whole load, in both cases |
+
+Byzantine validators gain nothing: with f false reports, a quorum never proved more than that one or two correct validators have the block.
