@@ -46,3 +46,10 @@ With f liars and one laggard, no quorum reports a block. The ledger then ran at 
 | This node and half of a quorum have it (chosen) | The whole load, in both cases |
 
 Byzantine validators gain nothing: with f false reports, a quorum never proved more than that one or two correct validators have the block.
+
+## The order of the answers
+
+`withholding_costs_little_more_than_a_crash_in_every_seed` had passed for an unknown reason, and these changes made seed 8 fail. Its Byzantine validators run the correct code with few pushes, so they fetch the whole ledger from saturated sources.
+Those answered in the order of arrival and declined the rest, so an old batch was declined as often as a new one. One was requested for 1.6 s, while its requester received the ledger's rate. All three then counted as starving, and the windows shrank.
+
+A source now answers a receiver's oldest batch first. Before, 4 of 120 seeds had a commit p99 over 230 ms, up to 483. Afterwards 1 of 100 had, with 240, and no validator starved.
