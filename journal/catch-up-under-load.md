@@ -53,3 +53,21 @@ Byzantine validators gain nothing: with f false reports, a quorum never proved m
 Those answered in the order of arrival and declined the rest, so an old batch was declined as often as a new one. One was requested for 1.6 s, while its requester received the ledger's rate. All three then counted as starving, and the windows shrank.
 
 A source now answers a receiver's oldest batch first. Before, 4 of 120 seeds had a commit p99 over 230 ms, up to 483. Afterwards 1 of 100 had, with 240, and no validator starved.
+
+## Duplicates on a full link
+
+Two more tests held their bounds only by chance, and failed with every other change: `load_beyond_the_links_keeps_goodput_and_is_over_within_seconds`, and `slow_minority_stays_close_behind_once_it_has_caught_up`.
+In both, 13 to 25% of the input were duplicates. The wait before a fetch and the timeouts came from the transport's round trip, which leaves out the send queues.
+
+The answers to urgent requests now measure that delay, also after their timeouts. The median among the sources extends both timers, so Byzantine sources cannot raise it above a correct one's. Without a queue, it is 0.
+
+| Extension of the timeout; of the wait; decay | Overload: mean goodput, 12 seeds | Slow minority, 6 link delays: share of its links; longest lag |
+|---|---|---|
+| None | 81 to 87% | 79 to 82%; 10 to 15 s, and up to 28 s with other small changes |
+| 2; 0; 1 s | 84 to 90% | 81 to 84%; 9 to 13 s |
+| 2; 1; 1 s | 87 to 92% | 83 to 84%; 8 to 15 s |
+| 3; 1.5; 4 s (chosen) | 89 to 95% | 89 to 90%; 8 to 11 s |
+| That, and live priority for every urgent answer | | 79 to 88%; 11 to 41 s |
+| That of the fourth row, and a floor of 25% instead of 10% for fetching | | 85 to 88%; 10 to 17 s |
+
+The request for an absent parent waits at most 300 ms longer, since a commit may need it. Without that bound, a bare quorum with two laggards held a batch after 1.05 s instead of 0.89; with it, the slow minority has 86 to 89%.

@@ -47,6 +47,10 @@ impl Ticket {
         Self(serial | (u64::from(is_live) * Self::LIVE_PREFIX) << 62)
     }
 
+    pub(crate) fn get_serial(self) -> u64 {
+        self.0 & !(Self::LIVE_PREFIX << 62)
+    }
+
     pub(crate) fn is_live(self) -> bool {
         self.0 >> 62 == Self::LIVE_PREFIX
     }
