@@ -7,18 +7,15 @@ use anyhow::Result;
 use bytes::Bytes;
 use vatrena_proto::{CertificateKind, Commit, submit_response::Event};
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, BlockSummary, CommitCertificate, CommitProof, Committee, Height,
-    Parameters, ValidatorIndex, encode,
+    Batch, BatchId, BlockHeader, BlockSummary, CommitCertificate, CommitProof, Height, Parameters,
+    ValidatorIndex, encode,
 };
 
-use crate::{
-    refusals::refuse_as_unavailable,
-    state::{
-        ApiState,
-        admission::{AdmissionController, NodeLoad},
-        own_batches::OwnBatch,
-        session::{Deliveries, Ticket},
-    },
+use crate::state::{
+    ApiState,
+    admission::{AdmissionController, NodeLoad},
+    own_batches::InvalidBatch,
+    session::{Deliveries, Ticket},
 };
 
 /// How often to look for a header that consensus skipped and the chain thread is fetching.
@@ -58,12 +55,8 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
             if get_intervals(previous.timing) != get_intervals(membership.timing) {
                 admission_controller = AdmissionController::new(&membership.timing);
             }
-            if previous.role.get_voting_key() != membership.role.get_voting_key() {
-                let is_voter =
-                    own_lane.is_some_and(|lane| membership.genesis.is_active_member(lane));
-                release_invalid_batches(api, &membership.committee, is_voter);
-            }
         }
+        release_invalid_batches(api);
         if let Some(lane) = own_lane {
             answered_height = answer_blocks(api, lane, answered_height)?;
             let load = NodeLoad::measure_load(
@@ -78,12 +71,20 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
 }
 
 /// Has the transactions of the invalidated batches sealed with the new voting key, or refused without one.
-/// Unless `is_voter`, a resumption can make those batches valid again, so their outcome is unknown.
-fn release_invalid_batches(api: &ApiState, committee: &Committee, is_voter: bool) {
+/// A resumption can make the batches of a suspended member valid again, so their outcome is unknown.
+fn release_invalid_batches(api: &ApiState) {
     let mut deliveries = Deliveries::new(&api.shards);
-    for OwnBatch { batch, tickets } in api.sealed_batches.take_invalid_batches(committee) {
-        for (transaction, ticket) in batch.get_transactions().iter().zip(tickets) {
-            match is_voter {
+    for InvalidBatch {
+        own,
+        is_key_replaced,
+    } in api
+        .context
+        .own_lane
+        .unanswered_batches
+        .take_invalid_batches()
+    {
+        for (transaction, ticket) in own.batch.get_transactions().iter().zip(own.tickets) {
+            match is_key_replaced {
                 true => (api.ingress_queue).requeue_transaction(transaction.clone(), ticket),
                 false => deliveries.add_interruption(ticket),
             }
@@ -102,19 +103,14 @@ fn answer_blocks(
     let Some(head) = api.get_block(head_height)? else {
         return Ok(answered_height);
     };
-    let get_entry = |header: &BlockHeader| header.get_lane_entry(lane);
-    while answered_height < head_height
-        && api
-            .sealed_batches
-            .has_batch_up_to(get_entry(&head.header).height)
-    {
+    let batches = &api.context.own_lane.unanswered_batches;
+    let orders_batch =
+        |header: &BlockHeader| batches.has_batch_up_to(header.get_lane_entry(lane).height);
+    while answered_height < head_height && orders_batch(&head.header) {
         let Some(block) = api.get_block(answered_height + 1)? else {
             return Ok(answered_height);
         };
-        if api
-            .sealed_batches
-            .has_batch_up_to(get_entry(&block.header).height)
-        {
+        if orders_batch(&block.header) {
             let Some(finality) = find_finality(api, block.header.height)? else {
                 return Ok(answered_height);
             };
@@ -163,19 +159,19 @@ fn count_ordered_batches<'a>(
 fn answer_block(api: &ApiState, lane: ValidatorIndex, header: &BlockHeader, finality: Finality) {
     let lane_entry = header.lanes[lane];
     let mut deliveries = Deliveries::new(&api.shards);
-    let mut batches = api.sealed_batches.take_batches_up_to(lane_entry.height);
+    let mut batches = api
+        .context
+        .own_lane
+        .unanswered_batches
+        .take_batches_up_to(lane_entry.height);
     let ordered_count = count_ordered_batches(
         batches.iter().map(|own| &*own.batch),
         lane_entry.get_tip_id(lane),
         *lane_entry.get_heights().start(),
     );
+    // The header names only the tip, so it does not show that these are on another branch. Their outcome is unknown.
     for own in batches.drain(..batches.len() - ordered_count) {
-        let message = format!(
-            "block {} orders another branch of the lane at height {}",
-            header.height,
-            own.batch.get_id().height
-        );
-        deliveries.add_refusals(own.tickets, &refuse_as_unavailable(message));
+        (own.tickets.into_iter()).for_each(|ticket| deliveries.add_interruption(ticket));
     }
 
     let certified_height = finality.certificate.statement.0.height;

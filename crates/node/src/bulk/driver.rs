@@ -173,13 +173,9 @@ impl Driver {
             while let Some(shares) = self.queues.shares.try_pop() {
                 self.apply_shares(now, shares);
             }
-            let own_batches = self.queues.own_batches.drain_items().map(Input::OwnBatch);
+            self.handle_own_batches(now);
             let local_inputs = self.queues.input.drain_items().map(Input::Local);
-            inputs.extend(
-                own_batches
-                    .chain(local_inputs)
-                    .chain(self.pipeline.completions.drain_items()),
-            );
+            inputs.extend(local_inputs.chain(self.pipeline.completions.drain_items()));
             self.follow_membership(now)?;
             self.perform_change_actions(now)?;
             for input in inputs.drain(..) {
@@ -249,6 +245,13 @@ impl Driver {
         }
     }
 
+    /// None of them is of a later epoch, since this thread takes the own lane there.
+    fn handle_own_batches(&mut self, now: Duration) {
+        for batch in self.queues.own_batches.drain_items() {
+            self.plane.handle_input(now, Input::OwnBatch(batch));
+        }
+    }
+
     fn follow_membership(&mut self, now: Duration) -> Result<()> {
         let Some(membership) = self.updates.take_update() else {
             return Ok(());
@@ -263,6 +266,10 @@ impl Driver {
             &self.watches,
         ))?;
         self.context.own_lane.enter_epoch(membership.clone());
+        if !membership.role.is_validator() {
+            // The lane continues above the last sealed batch if the member is resumed.
+            self.handle_own_batches(now);
+        }
         let config = create_lanes_config(&self.context, &membership);
         self.plane
             .enter_epoch(now, config, membership.committee.clone());

@@ -1,5 +1,5 @@
 use vatrena_types::{
-    Batch, BlockFields, ChangeAction, FinalizedBlock, Height, PeerIndex, Signer,
+    Batch, BlockFields, ChangeAction, FinalizedBlock, Height, MemberStatus, PeerIndex, Signer,
     testing::{TestNetwork, derive_key, extend_block, parse_account},
 };
 
@@ -487,6 +487,48 @@ impl Fixture {
         self.plane.enter_epoch(NOW, config, committee);
         signer
     }
+}
+
+#[test]
+fn resumed_validator_continues_its_lane_above_its_unsynced_batch() {
+    let (mut fixture, batch) = (Fixture::new(), seal_batch(0, 0));
+    let actions = fixture.apply_input(Input::OwnBatch(batch.clone().into()));
+    let Some(&Action::Store(token, _)) = actions.first() else {
+        panic!("the batch is not stored");
+    };
+    let member = parse_account("member-0");
+    let changes = [MemberStatus::Suspended, MemberStatus::Active]
+        .map(|status| ChangeAction::SetStatus { member, status });
+    for (action, height) in changes.into_iter().zip([1, 3]) {
+        fixture
+            .network
+            .apply_change(vec![action], Height(height), 0);
+        let committee = fixture.network.committee.clone();
+        let config = Config {
+            signer: Signer::new(committee.clone(), derive_key("validator-0")),
+            sources: vec![false, true, true],
+            link_bytes_per_second: 1e9,
+        };
+        fixture.plane.enter_epoch(NOW, config, committee);
+    }
+    let header = BlockHeader::create_genesis(&fixture.network.committee);
+    (fixture.plane.lanes).handle_input(NOW, lanes::Input::Finalized(header));
+    let mut tips = Vec::new();
+    // Both timeouts of the resumption have passed by then.
+    let now = NOW + Duration::from_secs(10);
+    for input in [
+        Input::Local(BulkInput::BlocksStored),
+        Input::Synced(token, 0),
+    ] {
+        fixture.plane.handle_input(now, input);
+        fixture.plane.handle_timers(now, &fixture.store, |_| 0);
+        while let Some(action) = fixture.plane.poll_action() {
+            if let Action::OwnTip(tip) = action {
+                tips.push(tip);
+            }
+        }
+    }
+    assert_eq!(tips, [batch.get_id()]);
 }
 
 /// A replay reports the forgery again after the replacement.
