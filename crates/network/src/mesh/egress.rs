@@ -192,7 +192,10 @@ impl Mesh {
                 }
                 self.deadlines[peer] = state.get_next_deadline();
             }
-            Err(error) => self.close_connection(peer, error.into()),
+            Err(error) => {
+                self.read_remaining_input(peer, now);
+                self.close_connection(peer, error.into());
+            }
         }
     }
 

@@ -1,10 +1,13 @@
 //! Round-robin reading of the peers, within a budget per poll.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{Event, Mesh};
+use crate::Plane;
 use crate::budget::ReceiveLimit;
+use crate::error::ConnectionError;
 use crate::hooks::FilterOutput;
+use crate::peer::Turn;
 
 impl Mesh {
     /// Whether the next poll has work without waiting: input that the last one left, or a barrier.
@@ -34,6 +37,35 @@ impl Mesh {
         }
     }
 
+    fn run_turn(&mut self, peer: usize, now: Instant) -> Result<Turn, ConnectionError> {
+        if self.has_window_closed(peer, now) {
+            self.pending_events.push(Event::InputInterrupted);
+        }
+        let mut filter_output = FilterOutput::default();
+        let deliver = |message| match &mut self.frame_filter {
+            Some(filter) => filter.filter_inbound(now, peer, message, &mut filter_output),
+            None => self.pending_events.push(Event::Message(peer, message)),
+        };
+        let state = &mut self.peers[peer];
+        let result = (state.receive_frames(now, &mut self.shared, deliver)).and_then(|turn| {
+            state.update_interest(self.poll.registry(), peer)?;
+            Ok(turn)
+        });
+        self.apply_filter_output(filter_output);
+        result
+    }
+
+    /// Delivers what a control connection has received before its write failed, within the receive limit. A peer with
+    /// a lower idle timeout may have closed it in a stall that is no interruption for this node.
+    pub(super) fn read_remaining_input(&mut self, peer: usize, now: Instant) {
+        if self.shared.config.plane == Plane::Control
+            && let Some(connection) = &mut self.peers[peer].connection
+        {
+            connection.transport.socket.is_readable = true;
+            while (self.run_turn(peer, now)).is_ok_and(|turn| turn.has_more_input) {}
+        }
+    }
+
     /// Gives turns to the peers with input until the poll budget is spent. The next call continues
     /// with the next peer.
     pub(super) fn read_from_peers(&mut self) {
@@ -41,21 +73,7 @@ impl Mesh {
         while spent_bytes < self.shared.config.poll_budget_bytes && !self.read_queue.is_empty() {
             let now = self.detect_stall(Duration::ZERO);
             let peer = self.read_queue.pop_index().expect("the queue has a peer");
-            if self.has_window_closed(peer, now) {
-                self.pending_events.push(Event::InputInterrupted);
-            }
-            let mut filter_output = FilterOutput::default();
-            let deliver = |message| match &mut self.frame_filter {
-                Some(filter) => filter.filter_inbound(now, peer, message, &mut filter_output),
-                None => self.pending_events.push(Event::Message(peer, message)),
-            };
-            let state = &mut self.peers[peer];
-            let result = (state.receive_frames(now, &mut self.shared, deliver)).and_then(|turn| {
-                state.update_interest(self.poll.registry(), peer)?;
-                Ok(turn)
-            });
-            self.apply_filter_output(filter_output);
-            match result {
+            match self.run_turn(peer, now) {
                 Ok(turn) if turn.has_more_input => {
                     spent_bytes += turn.get_work_bytes();
                     self.read_queue.push_index(peer);

@@ -41,6 +41,12 @@ impl Mesh {
         let previous = std::mem::replace(&mut self.shared.config, config);
         let config = &self.shared.config;
         let has_new_key = config.identity.get_public_key() != previous.identity.get_public_key();
+        // Earlier frames may be in flight to a peer that does not know the lower timeout.
+        if config.idle_timeout < previous.idle_timeout {
+            for connection in self.peers.iter_mut().flat_map(|peer| &mut peer.connection) {
+                connection.last_received_at = Instant::now();
+            }
+        }
         // The connector has a copy of these.
         if !has_new_key
             && config.peers == previous.peers

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use vatrena_network::{Event, MeshConfig, Plane, Priority, ReceiveLimit, SendWindow};
 use vatrena_types::Digest;
@@ -385,4 +385,40 @@ fn oversized_segments_do_not_interrupt_the_input_of_a_host_with_large_pages() {
         !receiver.events.contains(&Event::InputInterrupted),
         "a peer interrupted the input without a stall"
     );
+}
+
+/// A peer whose idle timeout a change has lowered closes the connection in a stall that is no interruption.
+#[test]
+fn failed_write_discards_no_frame_that_has_arrived() {
+    let mut nodes = start_control_nodes(|_| {});
+    send_frames(&mut nodes[1], 300);
+    nodes[1].mesh.disconnect_peer(0);
+    // The first write causes a reset at the latest, and a later one fails.
+    while nodes[0].mesh.is_connected(1) {
+        let frame = create_frame(0, FRAME_BYTES);
+        nodes[0].mesh.send_frame(1, Priority::Live, frame).unwrap();
+        nodes[0].mesh.flush_or_disconnect();
+    }
+    let id = nodes[0].mesh.begin_barrier();
+    pass_barrier(&mut nodes[0], id);
+    assert_eq!(nodes[0].list_messages(1).len(), 300);
+    assert_eq!(nodes[0].events.last(), Some(&Event::Disconnected(1)));
+    assert!(nodes[0].mesh.is_closed_by_peer(1));
+}
+
+/// The frames from before the change may be in flight to a peer that does not know the lower timeout.
+#[test]
+fn lower_idle_timeout_counts_from_the_reconfiguration() {
+    let mut nodes = start_control_nodes(|_| {});
+    let idle_timeout = Duration::from_millis(200);
+    poll_for(&mut nodes[..1], 2 * idle_timeout);
+    let config = MeshConfig {
+        plane: Plane::Control,
+        idle_timeout,
+        ..create_config(0, &[])
+    };
+    let started_at = Instant::now();
+    nodes[0].mesh.reconfigure(config).unwrap();
+    poll_until(&mut nodes[..1], |nodes| !nodes[0].mesh.is_connected(1));
+    assert!(started_at.elapsed() >= idle_timeout);
 }
