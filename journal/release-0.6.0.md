@@ -21,10 +21,10 @@ No run forked or lost a payment.
 
 The three failures also occur at 917cbb0a:
 
-- **1200079517 and 1200089916 are open.** A timely validator blames a timely leader, once for a late block and once for a late complaint. Both seeds have f Byzantine validators that are near everyone. The cause was not analyzed.
+- **1200079517 and 1200089916 are open.** A timely validator blames a timely leader, once for a late block and once for a late complaint. Both seeds have f Byzantine validators that are near everyone. The cause was [analyzed later](bugs/bug-near-byzantine-validators-replace-leaders.md#two-seeds-of-the-simulator).
 - **1200046926 is a false alarm,** which [a second model confirmed](#independent-review). The checker reports a vote without a synced header. The validator had synced that header at 3.038 s, and first voted at 3.090 s.
   It had finalized another block at that height, so its checkpoint at 3.232 s rightly dropped the header. A repetition of the vote, from just before that checkpoint, was written at 3.357 s.
-  The check is unchanged, so this seed still fails.
+  The check was unchanged in that release. It has since been [corrected](bugs/bug-simulator-reports-replaced-header.md).
 
 ## Node simulator
 

@@ -121,6 +121,16 @@ impl Disk {
         logged.chain(self.blocks.iter_synced_entries().map(|block| &block.header))
     }
 
+    /// Returns whether the log has once synced the header of `block`, and the block store has synced its height.
+    pub fn has_replaced_header(&self, block: BlockRef) -> bool {
+        let mut records = (self.wal.iter_synced_entries())
+            .flat_map(|write| iter_wal_records(std::iter::once(write)));
+        (self.blocks.iter_synced_entries()).any(|stored| stored.header.height == block.height)
+            && records.any(
+                |record| matches!(record, WalRecord::Header(header) if header.get_ref() == block),
+            )
+    }
+
     pub fn find_synced_lock(&self) -> Option<BlockRef> {
         iter_wal_records(self.wal.iter_synced_entries()).find_map(|record| match record {
             WalRecord::Lock(certificate) => Some(certificate.statement.0),

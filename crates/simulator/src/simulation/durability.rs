@@ -7,12 +7,14 @@ use vatrena_types::BlockRef;
 use super::{Failure, RoundStatement, World, disk::Disk, host::HostIndex};
 
 impl World {
-    /// A vote of either kind needs the synced header, and a commit vote the synced lock as well.
+    /// A vote of either kind needs the synced header, and a commit vote the synced lock as well. The log may have dropped
+    /// that header since, once the block store has synced a finalized block at its height (C8).
     pub fn check_synced(&mut self, host: HostIndex, kind: RoundStatement, block: BlockRef) {
         let (signer, disk) = (self.hosts[host].get_validator(), &self.hosts[host].disk);
         let has_header = disk
             .iter_synced_headers()
-            .any(|header| header.get_ref() == block);
+            .any(|header| header.get_ref() == block)
+            || disk.has_replaced_header(block);
         if !has_header
             || (kind == RoundStatement::CommitVote && disk.find_synced_lock() < Some(block))
         {
