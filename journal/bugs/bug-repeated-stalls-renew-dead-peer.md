@@ -34,9 +34,35 @@ the wait was then far below the idle timeout, although a suspended peer may hold
 **Search.** 6,000 seeds of the simulator passed with 3, 5 and 7 validators, f of them twins, and pauses of up to eight times `startup_timeout_ms`. An instrumented earlier run of that campaign ended about 1,500 recoveries by the new rule.
 The model checker has no recoveries, so it says nothing about this rule.
 
-**Open.** The network still halts if the peer went silent during the first stall, or within 8 s before it: 2 s until the connection closes, and 6 s to reconnect. For stalls of `startup_timeout_ms` or more, step 3 shows that no rule can do better for a peer that went silent during one.
-The rule also needs that no other responder is recovering.
+**Second fix.** Protocol version 3 has two more cases of the short wait. Neither needs a new assumption, and Lemma 6 has both.
+
+- **A peer that was absent before the interruption is one of the f faulty validators.** So each such peer replaces one of the f + 1 current answers. With an odd n, one earlier crash thus ends the halt, whenever the others went silent.
+- **A committee of three needs no time to reconnect.** That condition excludes a stalled peer's recovery with the answer of a third correct validator. If the only responder is faulty, there is none.
+
+These scenarios of the simulator passed, with pauses of up to four times `startup_timeout_ms`, and Byzantine twins. So did 4,000 generated seeds from 1,400,000,000, and 1,000 with a change from 1,410,000,000.
+
+| Validators | Byzantine | Crashes | Seeds | Recoveries with f current answers that a new case ended |
+|---|---|---|---|---|
+| 3 | 1 | No | 3,000 | 418 with the second |
+| 5 | 1 | Yes | 2,000 | 109 with the first |
+| 7 | 2 | Yes | 600 | 28 with the first |
+| 5 | 2 | No | 600 | None |
+
+**Open.** The halt takes f peers that all went silent within 66 s before the first stall, or during it. The last of them must be disconnected only after that stall began, or with n ≥ 5 at most 6 s before it. A responder that is recovering too has the same effect.
+
+**Review.** A model that wrote neither the first fix nor its argument checked steps 1 to 4, and tried to do better.
+
+| Attempt | Verdict |
+|---|---|
+| Any rule, for stalls of S or more | Step 3 holds. In one run the silent peer has crashed, and the responder is correct. In the other the responder is Byzantine, has committed a block with that peer during the first stall, and the peer runs only during the later stalls. The inputs are equal for ever, and only the first run permits a vote |
+| Count the peer's silence across own stalls of length d < S | A running time of S overlaps one of this validator by (S − d)/2. So this is safe if two running validators reconnect within R, and d + 2R < S. The model has only R = S, and the mesh gives no less: a dial that is pending when a host is suspended may last for the handshake timeout, which is at least 5 s. Assuming R = 1 s would cover stalls up to 3 s, but a slow handshake could then fork the chain. Not adopted |
+| Take a refused connection as proof of a crash | It is not authenticated, and a proxy refuses connections to a stalled process. A hung peer sends none anyway |
+| Ask for the f + 1 current answers again at the end of the wait | On paper that removes the 6 s for every n, since the peer that answers is then running. It shortens the window and leaves the halt, for a second round in every such recovery. Not built |
+
+So the earlier claim was too strong for the peer that is disconnected just before the stall, and for a network with an earlier crash. It is right for the rest.
+The same two runs show that [one wait of 66 s](bug-finality-exceeds-a-second.md) cannot be shorter when f peers hang up and no other fault is known. The wait of 6 s is S, within which a missing correct peer that runs may still sign.
 
 **Workaround.** Restart the hung validator, or keep the other from stalling for 66 s.
 
-**Tests.** In `crates/consensus/tests/cluster/known_issues.rs`, `repeated_stalls_do_not_restart_the_timeout_for_a_silent_peer` passes, and `repeated_stalls_do_not_halt_a_network_whose_peer_fell_silent_at_the_first` is expected to fail.
+**Tests.** `crates/consensus/tests/cluster/known_issues.rs` has five whose names begin with `repeated_stalls`. The expected failures are those `whose_peer_fell_silent_during_the_first` and `whose_two_peers_fell_silent_at_the_first`.
+`an_absent_peer_makes_up_for_one_current_answer_while_it_stays_absent` has the conditions of the first case.

@@ -74,6 +74,8 @@ pub enum Input {
     /// `Pending` must be the first input of a validator whose disk is being checked. The others count until the
     /// check has passed, or the start-up has ended.
     DiskChecked(DiskCheck),
+    /// The newest commit certificate of the object store, unverified, after [`DiskCheck::Outdated`].
+    StoredCertificate(Arc<CommitCertificate>),
 }
 
 /// The comparison of a starting validator's disk with its object store (C7).

@@ -196,10 +196,9 @@ impl Peers {
         }
     }
 
-    /// Call when a recovery starts. The departed peers that had the time to reconnect before `interrupted_at`
+    /// Call when a recovery starts. The departed peers that were disconnected for `timeout` before `interrupted_at`
     /// become known to be stalled.
-    pub fn classify_departed_peers(&mut self, interrupted_at: Duration) {
-        let timeout = self.settings.get_reconnection_timeout();
+    pub fn classify_departed_peers(&mut self, interrupted_at: Duration, timeout: Duration) {
         for peer in std::mem::take(&mut self.departed).iter() {
             if self.peers[peer].disconnected_at + timeout <= interrupted_at {
                 self.stalled.insert(peer);
@@ -211,6 +210,13 @@ impl Peers {
     pub fn inherit_presence(&mut self, earlier: &Self, peers: ValidatorSet) {
         for peer in peers.iter() {
             self.peers[peer].absent_at = earlier.peers[peer].absent_at;
+        }
+    }
+
+    /// Counts the silence of `peers` anew from `now`.
+    pub fn extend_presence(&mut self, peers: ValidatorSet, now: Duration) {
+        for peer in peers.iter() {
+            self.peers[peer].absent_at = now + self.settings.get_absence_timeout();
         }
     }
 
@@ -232,11 +238,7 @@ impl Peers {
     /// `now`, since they could not have reached this validator in between.
     pub fn renew_presence(&mut self, interrupted_at: Duration, now: Duration) -> ValidatorSet {
         let present = self.list_present(interrupted_at);
-        for state in &mut self.peers {
-            if state.absent_at > interrupted_at {
-                state.absent_at = now + self.settings.get_absence_timeout();
-            }
-        }
+        self.extend_presence(present, now);
         present
     }
 

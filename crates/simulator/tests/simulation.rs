@@ -138,28 +138,50 @@ fn stalls_of_every_honest_validator_cause_no_fork() {
     });
 }
 
+/// Returns a scenario with long pauses, and one Byzantine validator that has a twin.
+fn build_pausing_scenario(seed: u64, validator_count: usize) -> Scenario {
+    let mut scenario = build_scenario(seed, validator_count, 1);
+    scenario.attack.twin_switch_percent = 0;
+    scenario.max_stall = 4 * Duration::from_millis(scenario.parameters.startup_timeout_ms);
+    Scenario {
+        fault_kinds: vec![FaultKind::Pause],
+        fault_interval: scenario.max_stall / 8,
+        fault_period: 4 * scenario.max_stall,
+        reactive_fault_percent: 0,
+        batch_interval: 16 * scenario.get_delta(),
+        behaviors: vec![Behavior::Twins],
+        ..scenario
+    }
+}
+
 /// Each honest validator works with a twin of the Byzantine one while the other is stalled.
 #[test]
 fn alternating_long_stalls_fork_only_with_a_short_timeout_for_the_recovery() {
-    let build = |seed, removed_rules| {
-        let mut scenario = build_scenario(seed, 3, 1);
-        scenario.attack.twin_switch_percent = 0;
-        scenario.max_stall = 4 * Duration::from_millis(scenario.parameters.startup_timeout_ms);
-        Scenario {
-            fault_kinds: vec![FaultKind::Pause],
-            fault_interval: scenario.max_stall / 8,
-            fault_period: 4 * scenario.max_stall,
-            reactive_fault_percent: 0,
-            batch_interval: 16 * scenario.get_delta(),
-            behaviors: vec![Behavior::Twins],
-            removed_rules,
-            ..scenario
-        }
+    let build = |seed, removed_rules| Scenario {
+        removed_rules,
+        ..build_pausing_scenario(seed, 3)
     };
     assert_seeds_pass(0..60, &[Mark::StallOutlastedStartupTimeout], |seed| {
         build(seed, &[])
     });
     assert!(finds_fork(|seed| build(seed, &[RemovedRule::StallTimeout])));
+}
+
+/// S4: a crashed validator counts as one of the f faults, so f current answers end a recovery.
+#[test]
+fn long_stalls_beside_a_crashed_validator_and_a_twin_cause_no_fork() {
+    assert_seeds_pass(0..12, &[Mark::StallOutlastedStartupTimeout], |seed| {
+        Scenario {
+            fault_kinds: vec![FaultKind::Pause, FaultKind::Pause, FaultKind::Crash],
+            ..build_pausing_scenario(seed, 5)
+        }
+    });
+}
+
+/// The write-ahead log drops the header of a vote that is still queued, since another block of its height is final.
+#[test]
+fn vote_may_follow_the_replacement_of_its_synced_header() {
+    run_passing_scenario(&Scenario::generate(1_200_046_926));
 }
 
 /// The input that opens the window may not verify a complaint (S3), so the leader must do that meanwhile.

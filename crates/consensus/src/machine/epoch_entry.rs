@@ -51,7 +51,7 @@ struct BoundaryStall {
     ended_at_ms: u64,
 }
 
-fn precedes_round(block: BlockRef, other: BlockRef) -> bool {
+pub(super) fn precedes_round(block: BlockRef, other: BlockRef) -> bool {
     (block.view, block.round) < (other.view, other.round)
 }
 
@@ -70,6 +70,10 @@ impl Consensus {
         next.history.handover_height = self.history.handover_height;
         next.back_off = self.back_off.clone();
         next.disk_check = self.disk_check;
+        if let Some(certificate) = (self.stored_certificate.clone()).filter(|_| self.is_starting())
+        {
+            next.publish_stored_certificate(certificate);
+        }
         let (Some(change), Continuity::Connected { overflowed_peers }) =
             (next.committee.get_last_change(), continuity)
         else {
@@ -94,6 +98,8 @@ impl Consensus {
             (self.recovery.as_ref()).map_or_else(ValidatorSet::default, Recovery::list_lost_peers);
         for stall in interrupting_stalls {
             lost_peers = lost_peers.union(&stall.peers);
+            // One that has closed its connection in this stall is not absent.
+            (next.peers).extend_presence(stall.peers.intersect(&unchanged_voters), now.monotonic);
         }
         if !has_recovered_before_boundary {
             lost_peers = lost_peers.union(&self.history.lost_peers);

@@ -1,11 +1,11 @@
 //! The wait for the peers' states: at start-up from an intact, old or empty disk (C7), and after an
 //! interruption of the input (S4).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use vatrena_types::{ValidatorIndex, ValidatorSet};
+use vatrena_types::{CommitCertificate, ValidatorIndex, ValidatorSet};
 
-use super::Consensus;
+use super::{Consensus, epoch_entry::precedes_round};
 use crate::{
     BarrierToken, BlameReason, DiskCheck, Event, Message, StateSource, Urgency, WalRecord,
     config::RemovedRule,
@@ -113,27 +113,54 @@ impl Consensus {
 
     pub(super) fn handle_disk_check(&mut self, check: DiskCheck) {
         let is_open = check == DiskCheck::Pending || self.disk_check != DiskCheck::Passed;
-        let Some(recovery) = (self.recovery.as_mut()).filter(|state| state.is_startup && is_open)
-        else {
+        if !self.is_starting() || !is_open {
             return;
-        };
+        }
         self.disk_check = check;
         if check == DiskCheck::Outdated && !std::mem::replace(&mut self.has_lost_data, true) {
-            recovery.informed_barrier = None;
             self.append_record(WalRecord::DataLost);
             self.report_event(Event::DataLost);
         }
     }
 
+    /// C7: shows the peers that the log continues above the own disk, and perhaps above theirs.
+    pub(super) fn publish_stored_certificate(&mut self, certificate: Arc<CommitCertificate>) {
+        if certificate.verify_quorum(&self.committee).is_err() {
+            self.stored_certificate = Some(certificate);
+        } else if (self.handle_commit_certificate(self.index, certificate.clone())).is_ok() {
+            self.broadcast_message(Message::CommitCertificate(certificate));
+        }
+    }
+
+    /// Returns whether a block is committed above the lock. Each of its first q signers has synced a lock on it, so that
+    /// signer has not answered, or lies, or has an old disk.
+    fn lacks_committed_lock(&self) -> bool {
+        self.finality
+            .get_highest_certificate()
+            .is_some_and(|certificate| {
+                (self.get_locked_block())
+                    .is_none_or(|locked| precedes_round(locked, certificate.statement.0))
+            })
+    }
+
     /// C7: returns whether the answers make up for whatever the own disk may lack.
-    fn has_stored_answers(&self, recovery: &Recovery) -> bool {
+    fn has_stored_answers(&mut self) -> bool {
+        let Some(recovery) = &self.recovery else {
+            return false;
+        };
+        let stored_count = recovery.stored_responders.len();
         // Every quorum that this validator was part of has another member among f + 1 peers.
-        !self.may_lack_data()
-            || recovery.stored_responders.len() > self.settings.fault_limit
-            // One store that is down must not stop a network in which f validators are down.
-            || (self.disk_check == DiskCheck::Failed
-                && !self.has_lost_data
-                && recovery.stored_responders.len() + 1 >= self.settings.quorum)
+        if !self.may_lack_data() || stored_count > self.settings.fault_limit {
+            return true;
+        }
+        // One store that is down must not stop a network in which f validators are down.
+        self.disk_check == DiskCheck::Failed
+            && !self.has_lost_data
+            && stored_count + 1 >= self.settings.quorum
+            && !self.lacks_committed_lock()
+            // Another responder's store may be about to yield such a certificate.
+            && (stored_count == recovery.responders.len()
+                || (self.clock).has_expired(recovery.started_at + self.settings.startup_timeout))
     }
 
     /// S4: asks again for the peers' states. The input was complete until `interrupted_at`.
@@ -153,7 +180,12 @@ impl Consensus {
         drain_time: Duration,
     ) {
         let now = self.clock.now;
-        self.peers.classify_departed_peers(interrupted_at);
+        // Of three validators, a stalled one has no third correct peer whose answer could end its recovery (Lemma 6).
+        let departure_time = match self.committee.get_voters().len() {
+            3 if self.committee.has_version_3() => Duration::ZERO,
+            _ => self.settings.get_reconnection_timeout(),
+        };
+        (self.peers).classify_departed_peers(interrupted_at, departure_time);
         self.nonce = self.nonce.wrapping_add(1);
         let mut recovery = Recovery {
             follows_interruption: true,
@@ -201,23 +233,37 @@ impl Consensus {
         }
     }
 
+    /// S4: returns whether one of the current answers is from a correct peer.
+    fn has_correct_answer(&self, recovery: &Recovery) -> bool {
+        // A peer that has been absent since before the interruption is one of the faulty ones.
+        let mut absent_peers = (self.committee.get_voters())
+            .subtract(&recovery.expected_peers.union(&recovery.responders))
+            .subtract(&self.peers.list_present(recovery.started_at));
+        absent_peers.remove(self.index);
+        let absent_count = match !recovery.is_startup && self.committee.has_version_3() {
+            true => absent_peers.len(),
+            false => 0,
+        };
+        let current_count = recovery.current_responders.len();
+        current_count > 0 && current_count + absent_count > self.settings.fault_limit
+    }
+
     fn has_sufficient_answers(&mut self) -> bool {
         let is_joining = self.is_joining();
-        let has_stored_answers =
-            (self.recovery.as_ref()).is_some_and(|recovery| self.has_stored_answers(recovery));
+        let has_correct_answer =
+            (self.recovery.as_ref()).is_some_and(|recovery| self.has_correct_answer(recovery));
         let (settings, clock) = (&self.settings, &mut self.clock);
         let Some(recovery) = &self.recovery else {
             return false;
         };
-        if recovery.responders.len() + 1 < settings.quorum || !has_stored_answers {
+        if recovery.responders.len() + 1 < settings.quorum {
             return false;
         }
         if recovery.responders.contains_all(&recovery.expected_peers) {
             return true;
         }
-        let has_current_answer = recovery.current_responders.len() > settings.fault_limit;
         if recovery.is_startup && recovery.responders.contains_all(&recovery.lost_peers) {
-            return (has_current_answer && !is_joining)
+            return (has_correct_answer && !is_joining)
                 || clock.has_expired(recovery.started_at + settings.startup_timeout);
         }
         // Either a current responder is correct, or no stalled peer can have ended its recovery (Lemma 6).
@@ -231,7 +277,7 @@ impl Consensus {
                 true => recovery.drained_at,
                 false => recovery.started_at + settings.get_max_drain_time(),
             }
-        } else if has_current_answer
+        } else if has_correct_answer
             || lacks_only_stalled_peers
             || settings.is_removed(RemovedRule::StallTimeout)
         {
@@ -247,14 +293,18 @@ impl Consensus {
         else {
             return;
         };
-        let barrier = informed_barrier
-            .or_else(|| (self.has_sufficient_answers()).then(|| self.clock.request_barrier()));
+        // The check of the disk, or a certificate, can invalidate the answers during the last wait.
+        let barrier = match self.has_stored_answers() {
+            true => informed_barrier
+                .or_else(|| (self.has_sufficient_answers()).then(|| self.clock.request_barrier())),
+            false => None,
+        };
+        if let Some(recovery) = &mut self.recovery {
+            recovery.informed_barrier = barrier;
+        }
         let Some(barrier) = barrier else {
             return self.request_states();
         };
-        if let Some(recovery) = &mut self.recovery {
-            recovery.informed_barrier = Some(barrier);
-        }
         if (self.clock).has_waited(barrier, self.settings.get_view_change_wait())
             && self.has_credible_clock()
         {

@@ -7,14 +7,16 @@ use std::{
     time::Duration,
 };
 
-use vatrena_consensus::{Blame, Input, Message, VoteCertificate};
-use vatrena_types::Vote;
+use vatrena_consensus::{Blame, DiskCheck, Input, Message, VoteCertificate};
+use vatrena_types::{Vote, testing::TestNetwork};
 
 use crate::{
     harness::{Cluster, milliseconds},
     honest_leaders::sign_certificate,
+    recovery::{restore_two_old_disks, start_with_disk_check},
     time_bounds::{
-        measure_first_commit_after_clock_correction, silence_validators, start_settled_cluster,
+        measure_first_commit_after_clock_correction, settle_cluster, silence_validators,
+        start_settled_cluster,
     },
 };
 
@@ -47,41 +49,71 @@ fn finality_takes_under_a_second_after_a_stall_at_whose_end_f_peers_hang_up() {
     assert_subsecond_finality(cluster.wait_for_new_block(milliseconds(70_000)));
 }
 
-/// Returns whether a block is finalized while one of three validators is interrupted every 30 s for 180 s.
-/// Another has been disconnected, without closing its connections, for `silence` at the first interruption.
-fn finalizes_between_interruptions(silence: Duration) -> bool {
-    let mut cluster = start_settled_cluster(3);
-    let [stalled, silent] = [1, 2].map(|offset| cluster.get_leader(offset));
+/// Returns whether a block is finalized while one validator is interrupted every 30 s for 180 s. Before the first
+/// interruption, one peer has been silent for each of `silences_ms`, which descend. With `None`, it is disconnected only
+/// after that interruption.
+fn finalizes_between_interruptions(silences_ms: &[Option<u64>]) -> bool {
+    let network = TestNetwork::with_payment_ids(2 * silences_ms.len() + 1, None);
+    let mut cluster = settle_cluster(Cluster::with_network(&network));
+    let stalled = cluster.get_leader(1);
+    let silent_peers = cluster.list_last_leaders(silences_ms.len());
     cluster.active_lanes.clear();
-    cluster.kill_validators(&[silent]);
-    cluster.run_for(silence);
+    let interrupted_at = cluster.now + milliseconds(silences_ms[0].unwrap_or(0));
+    for (&peer, silence_ms) in silent_peers.iter().zip(silences_ms) {
+        let silent_at = interrupted_at - milliseconds(silence_ms.unwrap_or(0));
+        cluster.run_for(silent_at.saturating_sub(cluster.now));
+        cluster.kill_validators(silence_ms.map(|_| peer).as_slice());
+    }
+    cluster.run_for(interrupted_at.saturating_sub(cluster.now));
     let block_counts = [(); 6].map(|()| {
         cluster.apply_input(stalled, Input::InputInterrupted);
+        cluster.kill_validators(&silent_peers);
         cluster.run_for(milliseconds(30_000));
         cluster.get_validator(stalled).stored_blocks.len()
     });
     block_counts.last() > block_counts.first()
 }
 
+#[track_caller]
+fn assert_finality_between_interruptions(silences_ms: &[Option<u64>]) {
+    assert!(
+        finalizes_between_interruptions(silences_ms),
+        "no block was finalized between the interruptions after silences of {silences_ms:?} ms"
+    );
+}
+
 /// S4: the peer is absent after 100 s, and known to be stalled after 7 s.
 #[test]
 fn repeated_stalls_do_not_restart_the_timeout_for_a_silent_peer() {
     for silence_ms in [100_000, 20_000, 7_000] {
-        assert!(
-            finalizes_between_interruptions(milliseconds(silence_ms)),
-            "no block was finalized after a silence of {silence_ms} ms"
-        );
+        assert_finality_between_interruptions(&[Some(silence_ms)]);
     }
 }
 
-/// S4: each interruption restarts the timeout for a peer that had no time to reconnect before the first one.
+/// S4: the peer had no time to reconnect, but no other correct peer can have answered it.
+#[test]
+fn repeated_stalls_do_not_halt_a_network_whose_peer_fell_silent_at_the_first() {
+    assert_finality_between_interruptions(&[Some(1_000)]);
+}
+
+/// S4: the absent peer is one of the f faulty ones, so one of f current answers is from a correct peer.
+#[test]
+fn repeated_stalls_do_not_halt_a_network_with_an_absent_peer() {
+    assert_finality_between_interruptions(&[Some(100_000), None]);
+}
+
+/// S4: the peer may have committed a block during the first stall, and may run only during the later ones.
 #[test]
 #[should_panic(expected = "no block was finalized between the interruptions")]
-fn repeated_stalls_do_not_halt_a_network_whose_peer_fell_silent_at_the_first() {
-    assert!(
-        finalizes_between_interruptions(milliseconds(1_000)),
-        "no block was finalized between the interruptions"
-    );
+fn repeated_stalls_do_not_halt_a_network_whose_peer_fell_silent_during_the_first() {
+    assert_finality_between_interruptions(&[None]);
+}
+
+/// S4: the first peer may have ended its recovery with an answer of the second.
+#[test]
+#[should_panic(expected = "no block was finalized between the interruptions")]
+fn repeated_stalls_do_not_halt_a_network_whose_two_peers_fell_silent_at_the_first() {
+    assert_finality_between_interruptions(&[Some(20_000), Some(1_000)]);
 }
 
 /// With an odd n, only f peers can echo.
@@ -266,6 +298,16 @@ fn execution_that_lags_at_a_change_replaces_no_leader() {
     let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
     cluster.apply_input(leader, Input::ChangeApproved(vatrena_types::Digest::ZERO));
     assert_leader_stays(&mut cluster, view);
+}
+
+/// C7: no validator can tell this from the outage of one store while another validator is down.
+#[test]
+#[should_panic(expected = "fork at height")]
+fn old_disk_whose_store_is_down_does_not_fork_beside_a_lagging_peer() {
+    let (mut cluster, [unchecked, _, lagging], _) = restore_two_old_disks();
+    start_with_disk_check(&mut cluster, unchecked, DiskCheck::Failed);
+    cluster.start_validators(&[lagging]);
+    cluster.run_for(milliseconds(20_000));
 }
 
 /// Beyond the fault model: the quorum is in a state that the network had, with f validators crashed.

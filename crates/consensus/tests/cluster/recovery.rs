@@ -1,9 +1,14 @@
 //! Start-up, restarts, lost disks and partitions (C7, C8).
 
-use vatrena_consensus::{Input, Message, Phase};
-use vatrena_types::{Height, ValidatorIndex};
+use std::sync::Arc;
 
-use crate::harness::{Cluster, milliseconds};
+use vatrena_consensus::{DiskCheck, Input, Message, Phase};
+use vatrena_types::{CommitCertificate, CommitVote, Height, ValidatorIndex};
+
+use crate::{
+    harness::{Cluster, milliseconds},
+    honest_leaders::sign_certificate,
+};
 
 #[test]
 fn a_staggered_cold_start_finalizes_soon_after_the_last_validator_is_up() {
@@ -210,4 +215,79 @@ fn a_needed_validator_that_started_behind_votes_as_soon_as_its_clock_is_correcte
             assert!(latency < milliseconds(150), "{latency:?}, lag {lag_ms} ms");
         }
     }
+}
+
+/// Returns three stopped validators, and the last certificate that the first two formed before they returned to old
+/// disks. The third has missed it.
+pub fn restore_two_old_disks() -> (Cluster, [ValidatorIndex; 3], Arc<CommitCertificate>) {
+    let mut cluster = Cluster::start_loaded(3);
+    let all = [0, 1, 2].map(ValidatorIndex);
+    cluster.active_lanes.clear();
+    cluster.run_for(milliseconds(500));
+    cluster.kill_validators(&all);
+    let old_height = *cluster.chain.keys().next_back().unwrap();
+    let old_records = all.map(|index| cluster.get_validator(index).synced_records.clone());
+    cluster.start_validators(&all[..2]);
+    cluster.run_for(milliseconds(8_000));
+    cluster.kill_validators(&all);
+    let tip = cluster
+        .get_validator(all[1])
+        .stored_blocks
+        .values()
+        .next_back()
+        .unwrap();
+    assert!(tip.height > old_height);
+    let certificate = Arc::new(sign_certificate(&cluster, CommitVote(tip.get_ref())));
+    for (index, records) in all.into_iter().zip(old_records) {
+        cluster.validators[index].synced_records = records;
+        cluster.truncate_block_store(index, old_height);
+    }
+    (cluster, all, certificate)
+}
+
+pub fn start_with_disk_check(cluster: &mut Cluster, index: ValidatorIndex, check: DiskCheck) {
+    cluster.start_validators(&[index]);
+    cluster.apply_input(index, Input::DiskChecked(DiskCheck::Pending));
+    cluster.apply_input(index, Input::DiskChecked(check));
+}
+
+/// The delays end before the answers, during the last wait of a start-up without the timeout, and during that with it.
+#[test]
+fn certificate_of_a_store_keeps_an_unchecked_old_disk_from_starting_beside_a_lagging_peer() {
+    for delay_ms in [0, 50, 2_000, 5_050] {
+        let (mut cluster, [unchecked, outdated, lagging], certificate) = restore_two_old_disks();
+        start_with_disk_check(&mut cluster, unchecked, DiskCheck::Failed);
+        start_with_disk_check(&mut cluster, outdated, DiskCheck::Pending);
+        cluster.start_validators(&[lagging]);
+        cluster.run_for(milliseconds(delay_ms));
+        cluster.apply_input(outdated, Input::DiskChecked(DiskCheck::Outdated));
+        cluster.apply_input(outdated, Input::StoredCertificate(certificate));
+        cluster.run_for(milliseconds(20_000));
+        assert_eq!(
+            cluster.get_status(unchecked).phase,
+            Phase::Starting,
+            "delay_ms = {delay_ms}"
+        );
+    }
+}
+
+#[test]
+fn certificate_of_a_store_does_not_keep_an_intact_unchecked_disk_from_starting() {
+    let mut cluster = Cluster::start_loaded(3);
+    let all @ [unchecked, outdated, intact] = [0, 1, 2].map(ValidatorIndex);
+    cluster.kill_validators(&all);
+    let tip = cluster
+        .get_validator(outdated)
+        .stored_blocks
+        .values()
+        .next_back()
+        .unwrap();
+    let certificate = Arc::new(sign_certificate(&cluster, CommitVote(tip.get_ref())));
+    cluster.validators[outdated].synced_records.clear();
+    cluster.truncate_block_store(outdated, Height(0));
+    start_with_disk_check(&mut cluster, unchecked, DiskCheck::Failed);
+    start_with_disk_check(&mut cluster, outdated, DiskCheck::Outdated);
+    cluster.start_validators(&[intact]);
+    cluster.apply_input(outdated, Input::StoredCertificate(certificate));
+    cluster.wait_for_new_block(milliseconds(7_000));
 }

@@ -14,10 +14,14 @@ const MAX_LATER_TERM: Duration = milliseconds(2_300);
 
 /// Returns a loaded cluster with Δ = 100 ms.
 pub fn start_settled_cluster(validator_count: usize) -> Cluster {
-    let mut cluster = Cluster::new(validator_count);
+    settle_cluster(Cluster::new(validator_count))
+}
+
+/// Starts and loads the new `cluster` with Δ = 100 ms.
+pub fn settle_cluster(mut cluster: Cluster) -> Cluster {
     cluster.config = Config {
         is_lottery_rigged: true,
-        ..Config::new(Parameters::recommend_values(100, validator_count))
+        ..Config::new(Parameters::recommend_values(100, cluster.validators.len()))
     };
     cluster.start_validators(&cluster.list_validators());
     cluster.run_for(milliseconds(3_000));

@@ -407,3 +407,23 @@ fn read_index_follows_the_header_of_an_ordinary_lock() {
     subject.receive_proposal(&block);
     assert_eq!(subject.machine.take_read_index(), Some((7, block.height)));
 }
+
+/// C7: a validator that has lost its directory may learn the epoch of its store's last block only from its peers.
+#[test]
+fn stored_certificate_is_published_only_in_its_epoch() {
+    let mut ending = EndingEpoch::new(set_interval());
+    let mut next_network = TestNetwork::with_payment_ids(VALIDATOR_COUNT, None);
+    next_network
+        .enter_epoch(next_network.certify_boundary(ending.change.clone(), ending.boundary.clone()));
+    let sender = Subject::with_network(next_network, ending.subject.index);
+    let statement = vatrena_types::CommitVote(sender.build_block(None, 1, 0).get_ref());
+    let certificate = std::sync::Arc::new(sender.network.certify_statement(statement));
+    let is_published = |subject: &Subject| {
+        subject.has_sent(|message| *message == Message::CommitCertificate(certificate.clone()))
+    };
+    ending.subject.restart_machine();
+    ending.subject.connect_peers();
+    (ending.subject).apply_input(Input::StoredCertificate(certificate.clone()));
+    assert!(!is_published(&ending.subject));
+    assert!(is_published(&ending.enter_epoch(keep_connections())));
+}

@@ -87,6 +87,31 @@ fn f_current_answers_end_a_recovery_early_if_the_other_peers_had_the_time_to_rec
     }
 }
 
+/// Of the last three peers, one has crashed before the interruption, and the others are disconnected after it.
+#[test]
+fn an_absent_peer_makes_up_for_one_current_answer_while_it_stays_absent() {
+    for (source, reconnects, expected_s) in [
+        (StateSource::Current, false, 5),
+        (StateSource::Stored, false, 66),
+        (StateSource::Current, true, 66),
+    ] {
+        let (mut subject, _) = propose_first_block();
+        let peer = subject.list_peers()[5];
+        subject.apply_input(Input::Disconnected(peer));
+        subject.apply_input(Input::ClosedByPeer(peer));
+        subject.apply_input(Input::InputInterrupted);
+        if reconnects {
+            subject.apply_input(Input::Connected(peer));
+        }
+        for &peer in &subject.list_peers()[3..5 + usize::from(reconnects)] {
+            subject.apply_input(Input::Disconnected(peer));
+        }
+        receive_answers(&mut subject, 3, source);
+        assert_eq!(measure_recovery_s(&mut subject), Some(expected_s));
+        assert_eq!(subject.machine.get_status().phase, Phase::Abstaining);
+    }
+}
+
 /// The peer may have got this validator's answer, and then signed.
 #[test]
 fn a_stalled_peer_that_reconnects_during_a_recovery_is_awaited() {

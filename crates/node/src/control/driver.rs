@@ -56,6 +56,7 @@ pub(super) struct Driver {
     budget_lowered_at: Option<Instant>,
     /// What the plane was last told.
     disk_check: DiskCheck,
+    has_published_stored_certificate: bool,
 }
 
 struct Host {
@@ -177,6 +178,7 @@ impl Driver {
             receive_budget: plane.get_receive_budget(),
             budget_lowered_at: None,
             disk_check: DiskCheck::Passed,
+            has_published_stored_certificate: false,
             plane,
             host,
             rate_controller: RateController::new(context.config.bulk_mbit_s),
@@ -222,6 +224,13 @@ impl Driver {
                 (self.plane).set_disk_check(&mut self.host, DiskCheck::Pending);
             }
             self.plane.set_disk_check(&mut self.host, check);
+        }
+        if check == DiskCheck::Outdated
+            && !self.has_published_stored_certificate
+            && let Some(certificate) = self.host.context.status.disk_check.get_certificate()
+        {
+            self.has_published_stored_certificate = true;
+            (self.plane).publish_stored_certificate(&mut self.host, certificate);
         }
     }
 

@@ -291,12 +291,7 @@ pub(crate) fn start_thread(
             let space = (log.get_disk_budget().measure_eviction_space()).unwrap_or_default();
             let has_work = worker.run_round(origin.elapsed(), results, space);
             let mut report = worker.create_report(origin.elapsed());
-            old_disk::advance_check(
-                (supervisor, &directory),
-                &status,
-                worker.is_disk_outdated(),
-                &mut report,
-            )?;
+            old_disk::advance_check((supervisor, &directory), &status, &worker, &mut report)?;
             *status.store.lock() = Some(report);
             if let Some(evidence) = worker
                 .get_fork()

@@ -6,7 +6,7 @@
 use std::{
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU8, Ordering::Relaxed},
     },
 };
@@ -14,7 +14,8 @@ use std::{
 use anyhow::{Result, ensure};
 use vatrena_consensus::DiskCheck;
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{TierReport, write_atomically};
+use vatrena_storage::{TierReport, TierWorker, write_atomically};
+use vatrena_types::CommitCertificate;
 
 use crate::{config::NodeDirectory, lost_disk::mark_lost_disk, status::Status};
 
@@ -27,11 +28,19 @@ const CHECKS: [DiskCheck; 4] = [
 
 /// A [`DiskCheck`] that the control thread can read without a lock.
 #[derive(Debug, Default)]
-pub(crate) struct SharedDiskCheck(AtomicU8);
+pub(crate) struct SharedDiskCheck {
+    index: AtomicU8,
+    /// The store's newest, if the disk is outdated.
+    certificate: OnceLock<Arc<CommitCertificate>>,
+}
 
 impl SharedDiskCheck {
     pub fn get_value(&self) -> DiskCheck {
-        CHECKS[usize::from(self.0.load(Relaxed))]
+        CHECKS[usize::from(self.index.load(Relaxed))]
+    }
+
+    pub fn get_certificate(&self) -> Option<Arc<CommitCertificate>> {
+        self.certificate.get().cloned()
     }
 
     fn find_index(check: DiskCheck) -> u8 {
@@ -40,14 +49,17 @@ impl SharedDiskCheck {
     }
 
     pub(super) fn start_check(&self) {
-        self.0.store(Self::find_index(DiskCheck::Pending), Relaxed);
+        self.index
+            .store(Self::find_index(DiskCheck::Pending), Relaxed);
     }
 
     /// Returns whether the value has changed. `Passed` is final.
     pub fn update_value(&self, check: DiskCheck) -> bool {
         let (index, passed_index) = (Self::find_index(check), Self::find_index(DiskCheck::Passed));
         let update_index = |old| (old != passed_index && old != index).then_some(index);
-        self.0.fetch_update(Relaxed, Relaxed, update_index).is_ok()
+        self.index
+            .fetch_update(Relaxed, Relaxed, update_index)
+            .is_ok()
     }
 }
 
@@ -68,18 +80,20 @@ pub(super) fn take_confirmation(directory: &NodeDirectory) -> bool {
     std::fs::remove_file(get_confirmation_path(directory)).is_ok()
 }
 
-/// Publishes the state of the check, and adds its consequence to the failure in `report`. `is_outdated` is `None`
-/// until the store has answered.
+/// Publishes the state of the check, and adds its consequence to the failure in `report`.
 pub(super) fn advance_check(
     (supervisor, directory): (&Supervisor, &NodeDirectory),
     status: &Arc<Status>,
-    is_outdated: Option<bool>,
+    worker: &TierWorker,
     report: &mut TierReport,
 ) -> Result<()> {
     if status.disk_check.get_value() == DiskCheck::Passed {
         return Ok(());
     }
-    let check = match (is_outdated, &mut report.failure) {
+    if let Some(certificate) = worker.get_later_certificate() {
+        (status.disk_check.certificate).get_or_init(|| certificate.clone());
+    }
+    let check = match (worker.is_disk_outdated(), &mut report.failure) {
         (Some(true), _) => DiskCheck::Outdated,
         (Some(false), _) => DiskCheck::Passed,
         (None, None) => DiskCheck::Pending,

@@ -4,8 +4,9 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use vatrena_types::{BlockHeader, Digest, Height, get_recovery_number};
+use vatrena_types::{BlockHeader, CommitCertificate, Digest, Height, get_recovery_number};
 
 use super::catalog::{
     Entry, SegmentName, SegmentRef, Target, get_segment_directory, truncate_entries,
@@ -123,6 +124,34 @@ pub(super) fn has_later_segment(
         }
     }
     Ok(false)
+}
+
+/// Returns the highest commit certificate above `height` that is readable, and that no recovery may have abandoned.
+pub(super) fn find_later_certificate(
+    sealed_log: &SealedLog,
+    height: Height,
+    recovery_number: u16,
+) -> Result<Option<Arc<CommitCertificate>>> {
+    let search_segment = |name: &SegmentName| -> Result<_> {
+        let Some((segment, _)) = open_segment(sealed_log, name, recovery_number)? else {
+            return Ok(None);
+        };
+        for number in (name.first_height.max(height + 1).0..=name.last_height.0).rev() {
+            let block = sealed_log.read_block_of(&segment, Height(number))?;
+            if block.certificate.is_some() {
+                return Ok(block.certificate);
+            }
+        }
+        Ok(None)
+    };
+    for name in list_later_segments(&sealed_log.store, height)?.iter().rev() {
+        match search_segment(name) {
+            Ok(None) => {}
+            Err(error) if error.is_corruption() => {}
+            result => return result,
+        }
+    }
+    Ok(None)
 }
 
 /// Blocks that a store has, or has had, and that cannot be read.

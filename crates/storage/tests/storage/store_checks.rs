@@ -4,7 +4,7 @@ use std::{io::ErrorKind, sync::Arc};
 
 use vatrena_storage::{StoreOwner, TierReport, inspect_store, write_atomically};
 use vatrena_testkit::{MemoryDisk, MemoryStore};
-use vatrena_types::{FinalizedBlock, Height, ValidatorIndex};
+use vatrena_types::{CommitVote, FinalizedBlock, Height, ValidatorIndex, testing::TestNetwork};
 
 use crate::memory_node::{BLOCK_COUNT, Node, create_chain, create_disk};
 use crate::tiering::{
@@ -67,6 +67,43 @@ fn a_disk_is_old_exactly_if_its_store_has_a_later_block() {
         assert!(is_disk_outdated(&one_checkpoint_behind, store));
         assert!(!is_disk_outdated(&disk, store));
     }
+}
+
+#[test]
+fn an_old_disk_gets_the_newest_readable_certificate_of_its_store() {
+    let (blocks, store) = (create_chain(0), Arc::<MemoryStore>::default());
+    let network = TestNetwork::new(1);
+    let disk = create_disk(&blocks[..1]);
+    let old_disk = disk.copy_disk(0);
+    let certificates = [1, 2, 3].map(|index| {
+        let header = blocks[index].0.clone();
+        let certificate = Arc::new(network.certify_statement(CommitVote(header.get_ref())));
+        let block = FinalizedBlock {
+            header,
+            certificate: (index < 3).then(|| certificate.clone()),
+        };
+        let worker = Worker::start(&disk, &store, create_owner(None, "node")).unwrap();
+        worker.log.get_block_store().put_block(&block).unwrap();
+        worker.log.get_block_store().sync_blocks().unwrap();
+        drop(worker);
+        Node::open(&disk)
+            .unwrap()
+            .store_blocks(&blocks[index..=index])
+            .unwrap();
+        run_worker(&disk, &store).unwrap();
+        certificate
+    });
+    let find_certificate = |disk: &MemoryDisk| {
+        let mut worker =
+            Worker::start(&disk.copy_disk(0), &store, create_owner(None, "node")).unwrap();
+        worker.run_rounds(1);
+        worker.worker.get_later_certificate().cloned()
+    };
+    assert_eq!(find_certificate(&disk), None);
+    assert_eq!(find_certificate(&old_disk).as_ref(), Some(&certificates[1]));
+    let names = store.list_names("log/");
+    store.damage_object(&names[names.len() - 2], 9);
+    assert_eq!(find_certificate(&old_disk).as_ref(), Some(&certificates[0]));
 }
 
 #[test]

@@ -95,7 +95,11 @@ pub fn draw_fraction(seed: impl Hash) -> f64 {
 impl Cluster {
     /// Creates a cluster with Δ = 50 ms in which no validator runs yet.
     pub fn new(validator_count: usize) -> Self {
-        let network = TestNetwork::new(validator_count);
+        Self::with_network(&TestNetwork::new(validator_count))
+    }
+
+    pub fn with_network(network: &TestNetwork) -> Self {
+        let validator_count = network.signers.len();
         let committee = Arc::new(Committee::clone(&network.committee).with_simulated_signatures());
         let signers = (0..validator_count)
             .map(|index| {

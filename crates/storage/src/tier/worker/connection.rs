@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use vatrena_types::{Height, ResultCertificate};
+use vatrena_types::{CommitCertificate, Height, ResultCertificate};
 
 use super::TierWorker;
 use crate::tier::backup::{BackupCollector, BackupJob};
 use crate::tier::changes::ChangeUploader;
 use crate::tier::checkpoint::{self, NewestCheckpoint, TierState, find_recovery_number};
-use crate::tier::listing::has_later_segment;
+use crate::tier::listing::{find_later_certificate, has_later_segment};
 use crate::tier::sealed_segment::SegmentBuilder;
 use crate::tier::sealer::UploadQueue;
 use crate::{LogCursor, Result};
@@ -36,6 +36,11 @@ impl TierWorker {
     /// store has answered. Only durable headers are sealed, so no crash causes that.
     pub fn is_disk_outdated(&self) -> Option<bool> {
         self.is_disk_outdated
+    }
+
+    /// Returns the store's newest readable commit certificate above an outdated disk. It is not verified.
+    pub fn get_later_certificate(&self) -> Option<&Arc<CommitCertificate>> {
+        self.later_certificate.as_ref()
     }
 
     pub fn get_fork(&self) -> Option<&StoreFork> {
@@ -142,13 +147,17 @@ impl TierWorker {
         result?;
         let recoveries = self.get_manifest().list_recovery_plans();
         let contents = newest.get_contents(&recoveries);
+        let recovery_number =
+            find_recovery_number(recoveries.iter().chain(newest.get_recoveries()));
         if self.is_disk_outdated.is_none() {
-            let recovery_number =
-                find_recovery_number(recoveries.iter().chain(newest.get_recoveries()));
             self.is_disk_outdated = Some(
                 contents.get_sealed_height() > self.disk_height
                     || has_later_segment(&self.sealed_log, self.disk_height, recovery_number)?,
             );
+        }
+        if self.is_disk_outdated == Some(true) && self.known_checkpoint.is_none() {
+            self.later_certificate =
+                find_later_certificate(&self.sealed_log, self.disk_height, recovery_number)?;
         }
         if self.known_checkpoint.as_ref() != Some(&newest) {
             let evicted = self.log.get_evicted_cursor();

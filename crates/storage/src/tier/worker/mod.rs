@@ -79,6 +79,7 @@ pub struct TierWorker {
     /// The highest block that the disk had at the start.
     disk_height: Height,
     is_disk_outdated: Option<bool>,
+    later_certificate: Option<Arc<vatrena_types::CommitCertificate>>,
     changes: ChangeUploader,
     builder: SegmentBuilder,
     unreadable_record: Option<RecordKey>,
@@ -122,6 +123,7 @@ impl TierWorker {
                     .min(state.contents.get_sealed_height()),
             ),
             is_disk_outdated: None,
+            later_certificate: None,
             changes: ChangeUploader::default(),
             is_connected: false,
             builder: SegmentBuilder::new(state.contents.get_sealed_height() + 1),
