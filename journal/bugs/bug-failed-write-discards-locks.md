@@ -12,6 +12,6 @@ A lower idle timeout counts from the change, so the old epoch's frames have 2 s 
 
 Keeping the old idle timeout for a while was simpler, but a recovery's wait for a silent connection must outlast that timeout. Treating the disconnection as an interruption would let a Byzantine peer cause a wait of 66 s.
 
-**Test.** `failed_write_discards_no_frame_that_has_arrived`, which got 0 of 300 frames without the fix, and `lower_idle_timeout_counts_from_the_reconfiguration`, in `crates/network/tests/mesh/barrier.rs`.
+**Test.** `failed_write_discards_no_frame_that_has_arrived`, which got 0 of 300 frames without the fix, and `lower_idle_timeout_counts_from_the_reconfiguration`, in `crates/network/tests/mesh/barrier.rs`. The absence has `peer_that_hung_up_in_a_stall_at_the_boundary_is_not_absent_in_the_next_epoch`.
 
 **Cost.** A peer that resets its connection has its remaining budget read at once, and not in turns.

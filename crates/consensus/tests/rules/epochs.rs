@@ -80,12 +80,17 @@ impl EndingEpoch {
         Self::lock_boundary(start_subject(), action, true)
     }
 
-    fn enter_epoch(mut self, continuity: Continuity) -> Subject {
+    fn enter_epoch(self, continuity: Continuity) -> Subject {
+        let mut subject = self.enter_without_connections(continuity);
+        subject.connect_peers();
+        subject
+    }
+
+    fn enter_without_connections(mut self, continuity: Continuity) -> Subject {
         self.subject.receive_commit_certificate(&self.boundary);
         let network = &mut self.subject.network;
         network.enter_epoch(network.certify_boundary(self.change, self.boundary));
         self.subject.enter_epoch(continuity);
-        self.subject.connect_peers();
         self.subject
     }
 }
@@ -270,6 +275,37 @@ fn stall_at_the_boundary_is_judged_by_the_delta_of_the_next_epoch() {
             "{is_at_boundary}, {next_long_stall_ms}"
         );
     }
+}
+
+/// The peer may be correct and stalled, so a later recovery must not count it among the faults.
+#[test]
+fn peer_that_hung_up_in_a_stall_at_the_boundary_is_not_absent_in_the_next_epoch() {
+    let mut subject = start_subject();
+    subject.config.long_stall = Duration::from_secs(4);
+    subject.restart_machine();
+    subject.finish_startup(1);
+    subject.activate_view(2);
+    let peers = subject.list_peers();
+    let mut ending = EndingEpoch::lock_boundary(subject, set_interval(), false);
+    ending.subject.skip_time(2_000);
+    ending.subject.apply_input(Input::Disconnected(peers[5]));
+    ending.subject.apply_input(Input::ClosedByPeer(peers[5]));
+    ending.subject.config.long_stall = Duration::from_secs(2);
+    let mut subject = ending.enter_without_connections(keep_connections());
+    for &peer in &peers[..5] {
+        subject.apply_input(Input::Connected(peer));
+    }
+    receive_answers(&mut subject, 5, 1);
+    subject.advance_time(8_000);
+    assert_ne!(get_phase(&subject), Phase::Starting);
+
+    subject.apply_input(Input::InputInterrupted);
+    for &peer in &peers[3..5] {
+        subject.apply_input(Input::Disconnected(peer));
+    }
+    receive_answers(&mut subject, 3, 2);
+    subject.advance_time(8_000);
+    assert!(subject.machine.get_status().is_recovering);
 }
 
 /// A skipped epoch may have had any Δ.
