@@ -10,7 +10,7 @@ use crate::problems::{ReasonCode, Refusal, Refusals, quote_cell};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 /// Bounds what short markup can expand to. See [`Row::estimate_memory_bytes`].
-const MAX_ROW_MEMORY_BYTES: usize = 640 << 20;
+const MAX_ROW_MEMORY_BYTES: usize = 832 << 20;
 /// The size of a string's header and of its allocation's padding.
 const STRING_OVERHEAD_BYTES: usize = 48;
 
@@ -180,5 +180,23 @@ pub(crate) fn normalize_text(text: &str) -> String {
         text.to_owned()
     } else {
         text.nfc().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MAX_FILE_BYTES, PaymentFile, ReadOptions};
+
+    #[test]
+    fn memory_limit_admits_a_csv_file_of_the_largest_size_and_row_count() {
+        let row_bytes = MAX_FILE_BYTES as usize / MAX_ROW_COUNT;
+        let line = format!("{:x<row_bytes$}", "alice,bob,0.01,INV-0000001,");
+        let text = format!("payer,payee,amount,payment_id,remittance\n{line}");
+        let file = PaymentFile::parse(text.into_bytes(), &ReadOptions::default()).unwrap();
+        let mut rows = RowList::default();
+        rows.add_memory(MAX_ROW_COUNT * file.rows[0].estimate_memory_bytes())
+            .unwrap();
+        rows.add_memory(MAX_ROW_MEMORY_BYTES).unwrap_err();
     }
 }
