@@ -106,7 +106,21 @@ The model gained probes that wait in the queue, downlinks, and buffers of 2 s. T
 | **And two gradual queues within 10 s lower the target by 30%** | 0.14; 3.2 | 3.3; 23 | 0.2 | 1.3; 1.8; 10 |
 
 A threshold on the delay before a spike fails under noise, whereas independent noise of any size rises three times in a row in only one case of 24. A lower target after a single queue failed two older tests.
-The slow hosts are a guess: no host's delays were recorded per update.
+
+The slow hosts of that table were a wrong guess. Logs of 22 real ones then showed a delay of 20 to 70 ms for many seconds, with smooth excursions of up to 560 ms that went on although the limit was cut to a few percent.
+Few of those end abruptly. The model replayed each log in a loop, on a host that reads less while its delay is long; the logs lack the real rates, so that part is still assumed.
+
+| Rules | Longest backlog, geometric mean; maximum, s | Mean limit, % | Time over Δ after a link narrows for good, s |
+|---|---|---|---|
+| Release 0.6.0 | 0.37; 17 | 62 | 6.9 |
+| The last row above | 0.44; 24 | 60 | 4.3 |
+| And an unused limit grows quickly, unless a steady link has queued in the last 10 s | 0.44; 24 | 65 | 4.3 |
+| And a delay that begins below 85% of the delivered rate restores the estimate, unless it has recurred | 0.40; 15 | 74 | 6.1 |
+| And a drain continues only while the delay falls steadily | 0.38; 11 | 74 | 6.1 |
+| **The same with 20 s instead of 10** | 0.39; 11 | 73 | 6.1 |
+
+So the second signal is the rate at which the delay begins: a steady link does not queue traffic that it has just exceeded. On such hosts, the gain is the room for catching up, and not a shorter backlog during the excursion.
+The lower target of narrow links is sometimes applied to them too; without it, the mean backlog was 0.35 s instead of 0.40.
 
 On real queues, old and new ran at the same time, at load averages of 60 to 300. No difference exceeded the variation between runs:
 
@@ -118,6 +132,8 @@ On real queues, old and new ran at the same time, at load averages of 60 to 300.
 | `shared-queue.sh downlinks`, the same | 88, 93 ms | 81, 83 ms |
 | `shared-queue-readers.sh` | | Passed |
 
+That was before the replay. With its rules, the first row had 0.16 and 0.26% beside 0.12 and 0.14%, the third 24 and 34 ms beside 76 and 93, and the fourth 75 to 144 ms in nine runs beside 66 to 124.
+In two logs of the fourth, the tail came from the probe after the first cut, and later queues peaked at 33 to 60 ms.
 Four more runs of the first row, with the earlier rate control and grants by peak rates, had 0.16 to 0.69%.
 
 ## Open

@@ -13,6 +13,7 @@ What a correct leader of 64 sends on its control links, at Δ = 100 ms, with 31 
 The leader was not replaced here. On a link below about 450 Mbit/s it would miss Δ, which beside f Byzantine validators is one fault too many; that consequence is inferred, not measured.
 
 **Why it stays.** Omitting the certificate's signers saves half at most. Ordering the batch through the leader's own poll fails when the Byzantine validators attest only to the owner.
-A longer interval between complaints lengthens the bound for every censored honest lane. A fix needs certificates that validators fetch from each other, or aggregate signatures.
+A longer interval between complaints lengthens the bound for every censored honest lane. The leader cannot skip a complaint that few validators time: one correct validator and the f Byzantine ones can already end its view, and the other correct ones then lack the certificate.
+A fix needs certificates that validators fetch from each other, or aggregate signatures.
 
 **Test.** `byzantine_owners_at_most_double_the_control_traffic_of_a_leader_of_64`, expected to fail.

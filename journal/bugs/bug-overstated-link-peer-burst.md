@@ -12,4 +12,14 @@ before any probe has returned.
 **Why peers do not.** No feedback is fast enough, so the only remedy is to start low and to grow by little per round trip. That would hold back batches for seconds whenever
 the load rises, on every correctly configured link too.
 
+**An attempt** gave all three limits of peers an initial share of 10%, and a cap by the delivered rate, as clients have. In the fluid model:
+
+| Cap | Longest queue of a live; repair; catch-up flood at a quarter of the configured rate | Backlog on a correct link when the load rises from 1 to 31%; from 15 to 31% |
+|---|---|---|
+| 1.5 times | 148; 92; 40 ms | 2.6; 0.4 s |
+| 1.15 times | 116; 72; 36 ms | 2.7; 1.0 s |
+
+Live data still missed Δ, every rise of the load delayed payments by seconds, and 19 tests of rate control failed. It was rejected.
+A slow link and a fast one give the same feedback until the first excess has queued and been reported, so the rate of that time is either low on both or too high on one.
+
 **Test.** `peer_floods_keep_the_queue_of_an_overstated_link_short_from_their_first_byte` is expected to fail.

@@ -7,6 +7,8 @@
 const ABRUPT_FALL_SHARE: f64 = 2.0 / 3.0;
 /// A fall is gradual if no update takes this share of the peak.
 const GRADUAL_FALL_SHARE: f64 = 0.5;
+/// The rises within a steady fall, as a share of that fall.
+const MAX_RISE_PER_FALL: f64 = 0.5;
 /// A larger rise in one update, as a share of the target delay, belongs to a step and not to a ramp.
 const MAX_RAMP_RISE_SHARE: f64 = 0.5;
 /// A ramp rises in this many consecutive updates. Independent noise of any size does so in one case of 24.
@@ -19,6 +21,14 @@ pub(super) enum Fall {
     Abrupt,
     Ambiguous,
     Gradual,
+}
+
+/// Returns whether the delay has fallen since its peak without rising much in between.
+pub(super) fn has_steady_fall(delays_s: &[f64]) -> bool {
+    let peak_s = delays_s.iter().copied().fold(0.0, f64::max);
+    let since_peak = (delays_s.array_windows()).take_while(|[later, _]| *later < peak_s);
+    let rise_s: f64 = (since_peak.map(|[later, earlier]| (later - earlier).max(0.0))).sum();
+    rise_s <= MAX_RISE_PER_FALL * (peak_s - delays_s[0])
 }
 
 pub(super) fn classify_fall(delays_s: &[f64]) -> Fall {

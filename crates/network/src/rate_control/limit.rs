@@ -8,7 +8,8 @@
 //! A delay with another cause can also end by itself, which looks like a drained queue. So every limit
 //! but the total keeps a lowered estimate only on evidence: the queue grew large, or
 //! it returned when the previous estimate was tried again. The total is the last defence of Δ, so it keeps a lowered
-//! estimate unless there is evidence against it: the delay [ended abruptly](super::delay_shape).
+//! estimate unless there is evidence against it: the delay [ended abruptly](super::delay_shape), or it began while
+//! the link carried less than it had carried before.
 //! Queues that grow or drain gradually, one after the other, prove a narrow link, and lower its target.
 //!
 //! A host that stalls has a large queue and delivers little, which says nothing about its link. So after a deep
@@ -18,7 +19,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::RateController;
-use super::delay_shape::{Fall, classify_fall, has_preceding_ramp};
+use super::delay_shape::{Fall, classify_fall, has_preceding_ramp, has_steady_fall};
 use crate::frame::{PRIORITY_COUNT, Priority};
 use crate::link_budget::ClientClass;
 
@@ -31,8 +32,12 @@ const MIN_SHARE: f64 = 0.02;
 pub(super) const MIN_BACKGROUND_RATIO: f64 = 0.25;
 /// The estimate grows quickly up to this multiple of the traffic, or up to `RECOVERY_SHARE`. An unused
 /// estimate is untested, so beyond both it grows slowly, and a pause in a flood does not restore it.
+/// For the total, that holds only for `SLOW_GROWTH_UPDATE_COUNT` updates after the queue of a steady link.
 const HEADROOM: f64 = 1.5;
 const RECOVERY_SHARE: f64 = 0.5;
+const SLOW_GROWTH_UPDATE_COUNT: u32 = 200;
+/// Traffic below this share of the delivered rate builds no queue on a steady link.
+const MIN_ONSET_RATIO: f64 = 0.85;
 /// When f validators fail, the clients of each other one double at once, and bring their backlog.
 const FAILOVER_FACTOR: f64 = 4.0;
 /// The delivered rate is the highest mean of `MEAN_UPDATE_COUNT` consecutive updates in the history.
@@ -190,6 +195,9 @@ struct Drain {
     previous_growth_update_count: u32,
     /// Whether there is evidence that the previous estimate was too high.
     is_confirmed: bool,
+    has_recurred: bool,
+    /// Whether the delay began while the traffic was far below the delivered rate.
+    has_low_onset: bool,
 }
 
 pub(super) struct Limit {
@@ -207,8 +215,8 @@ pub(super) struct Limit {
     retry_update_count: u32,
     /// The estimate at which the current probe ends.
     probe_target: Option<f64>,
-    /// The remaining updates in which the last queue of a steady link counts.
-    queue_memory_update_count: u32,
+    /// The updates since the last queue of a steady link.
+    queue_age_update_count: u32,
     is_link_narrow: bool,
     /// Newest first.
     history: VecDeque<Measurement>,
@@ -227,7 +235,7 @@ impl Limit {
             recurrence_update_count: 0,
             retry_update_count: 0,
             probe_target: None,
-            queue_memory_update_count: 0,
+            queue_age_update_count: u32::MAX,
             is_link_narrow: false,
             history: vec![Measurement::default(); HISTORY_UPDATE_COUNT].into(),
         }
@@ -253,8 +261,8 @@ impl Limit {
             used_share,
             other_share,
         });
-        self.queue_memory_update_count = self.queue_memory_update_count.saturating_sub(1);
-        self.is_link_narrow &= self.queue_memory_update_count > 0;
+        self.queue_age_update_count = self.queue_age_update_count.saturating_add(1);
+        self.is_link_narrow &= self.queue_age_update_count < NARROW_LINK_UPDATE_COUNT;
         let mut target_s = self.target_s + self.compute_jitter_s();
         if self.is_link_narrow {
             target_s *= NARROW_TARGET_FACTOR;
@@ -269,7 +277,8 @@ impl Limit {
         if self.drain.is_none() && target_ratio > 1.0 && delivered_share > MIN_SHARE {
             self.start_drain(delivered_share);
         }
-        let is_drain_overdue = self.is_drain_overdue(standing_delay_s);
+        let is_drain_overdue =
+            (self.drain).is_some_and(|drain| self.is_drain_overdue(drain, standing_delay_s));
         match &mut self.drain {
             None if self.retry_update_count > 0 => self.retry_update_count -= 1,
             None if self.probe_target.is_some() => self.advance_probe(),
@@ -348,20 +357,40 @@ impl Limit {
             previous_probe_target: std::mem::replace(&mut self.probe_target, probe_target),
             previous_growth_update_count: std::mem::take(&mut self.growth_update_count),
             is_confirmed: !self.tuning.retries_estimate || is_retry || has_recurred,
+            has_recurred,
+            has_low_onset: self.compute_used_share(MEAN_UPDATE_COUNT)
+                < MIN_ONSET_RATIO * delivered_share,
         });
     }
 
-    fn is_drain_overdue(&self, standing_delay_s: f64) -> bool {
+    /// Returns the mean of the last `update_count` updates.
+    fn compute_used_share(&self, update_count: usize) -> f64 {
+        let entries = self.history.iter().take(update_count);
+        entries.map(|entry| entry.used_share).sum::<f64>() / update_count as f64
+    }
+
+    /// Returns the delays above the base delay, newest first.
+    fn list_excess_delays_s(&self) -> Vec<f64> {
+        Vec::from_iter((self.history.iter()).map(|entry| entry.delay_s - self.base_delay_s))
+    }
+
+    /// Returns the updates since the delay exceeded the target, including this one.
+    fn count_delayed_updates(&self, drain: Drain) -> usize {
+        (drain.update_count as usize + self.tuning.filter_update_count + 1)
+            .min(HISTORY_UPDATE_COUNT)
+    }
+
+    fn is_drain_overdue(&self, drain: Drain, standing_delay_s: f64) -> bool {
         let feedback_update_count =
             (standing_delay_s / RateController::UPDATE_INTERVAL.as_secs_f64()) as u32;
+        if drain.update_count.saturating_sub(feedback_update_count) < MAX_DRAIN_UPDATE_COUNT {
+            return false;
+        }
         let earlier = (self.history.iter().skip(MEAN_UPDATE_COUNT))
             .take(self.tuning.filter_update_count)
             .map(|entry| entry.delay_s);
-        let is_draining = earlier.fold(f64::MAX, f64::min) - standing_delay_s > self.target_s / 2.0;
-        !is_draining
-            && self.drain.is_some_and(|drain| {
-                drain.update_count.saturating_sub(feedback_update_count) >= MAX_DRAIN_UPDATE_COUNT
-            })
+        earlier.fold(f64::MAX, f64::min) - standing_delay_s <= self.target_s / 2.0
+            || !has_steady_fall(&self.list_excess_delays_s()[..self.count_delayed_updates(drain)])
     }
 
     /// Ends a confirmed `drain`. The total corrects its estimate by the course of the delay.
@@ -370,24 +399,24 @@ impl Limit {
         if self.tuning.retries_estimate {
             return;
         }
-        // The updates since the delay exceeded the target, including this one.
-        let update_count = (drain.update_count as usize + self.tuning.filter_update_count + 1)
-            .min(HISTORY_UPDATE_COUNT);
-        let delays_s =
-            Vec::from_iter((self.history.iter()).map(|entry| entry.delay_s - self.base_delay_s));
+        let (delays_s, update_count) = (
+            self.list_excess_delays_s(),
+            self.count_delayed_updates(drain),
+        );
         let fall = classify_fall(&delays_s[..update_count]);
         let has_ramp = has_preceding_ramp(&delays_s[update_count - 1..], self.target_s);
-        if fall == Fall::Abrupt {
+        let is_deep = drain.update_count > DEEP_DRAIN_UPDATE_COUNT;
+        // If the capacity has fallen for good, the queue recurs.
+        if fall == Fall::Abrupt || (drain.has_low_onset && !drain.has_recurred && !is_deep) {
             return self.restore_estimate(drain, has_ramp, delivered_share);
         }
-        if fall == Fall::Gradual || has_ramp {
-            self.is_link_narrow = self.queue_memory_update_count > 0;
-            self.queue_memory_update_count = NARROW_LINK_UPDATE_COUNT;
+        if (fall == Fall::Gradual || has_ramp) && !drain.has_low_onset {
+            self.is_link_narrow = self.queue_age_update_count < NARROW_LINK_UPDATE_COUNT;
+            self.queue_age_update_count = 0;
         }
-        if drain.update_count > DEEP_DRAIN_UPDATE_COUNT {
-            let entries = self.history.iter().take(update_count);
-            let used_sum: f64 = entries.map(|entry| entry.used_share).sum();
-            self.estimate = (self.estimate.min(used_sum / update_count as f64)).max(MIN_SHARE);
+        if is_deep {
+            self.estimate =
+                (self.estimate.min(self.compute_used_share(update_count))).max(MIN_SHARE);
             self.probe_target = None;
         }
     }
@@ -437,8 +466,8 @@ impl Limit {
             .clamp(self.tuning.initial_share, MAX_SHARE);
         self.estimate =
             max_estimate.min(self.estimate * (1.0 + growth * (1.0 - target_ratio).max(0.0)));
-        let needed_share = (HEADROOM * self.history[0].used_share).max(RECOVERY_SHARE);
-        self.growth_update_count = if self.estimate < max_estimate.min(needed_share) {
+        self.growth_update_count = if self.estimate < max_estimate.min(self.compute_needed_share())
+        {
             self.growth_update_count.saturating_add(1)
         } else if self.tuning.is_bursty {
             // The overshoot already bounds the estimate, and the next burst may raise that bound.
@@ -447,6 +476,19 @@ impl Limit {
             1
         };
         self.recurrence_update_count = self.recurrence_update_count.saturating_sub(1);
+    }
+
+    /// Returns the estimate up to which the growth is quick.
+    fn compute_needed_share(&self) -> f64 {
+        if self.tuning.retries_estimate {
+            return RECOVERY_SHARE.max(HEADROOM * self.history[0].used_share);
+        }
+        if self.queue_age_update_count >= SLOW_GROWTH_UPDATE_COUNT {
+            return MAX_SHARE;
+        }
+        // One update with little traffic must not restart the growth.
+        let recent = self.history.iter().take(MEAN_UPDATE_COUNT);
+        (recent.map(|entry| HEADROOM * entry.used_share)).fold(RECOVERY_SHARE, f64::max)
     }
 
     /// Returns the mean second difference of the delay. A queue changes smoothly, and noise does not.

@@ -95,3 +95,71 @@ fn lasting_overload_of_a_narrow_link_keeps_its_queue_below_delta() {
         }
     }
 }
+
+/// The inbound delay of each update on a virtual machine that lost about half of its CPU time.
+const RECORDED_DELAYS_MS: [u8; 138] = [
+    114, 167, 103, 61, 65, 33, 19, 21, 40, 75, 56, 96, 56, 52, 49, 67, 75, 37, 89, 64, 91, 62, 81,
+    52, 70, 59, 36, 74, 112, 137, 121, 77, 55, 76, 51, 67, 67, 43, 21, 22, 26, 25, 27, 66, 61, 79,
+    73, 52, 61, 64, 48, 65, 69, 88, 55, 54, 50, 50, 58, 79, 67, 45, 39, 42, 78, 48, 27, 21, 28, 44,
+    10, 23, 39, 33, 40, 39, 53, 33, 47, 40, 39, 42, 29, 24, 21, 14, 23, 29, 32, 43, 36, 37, 45, 56,
+    44, 45, 40, 57, 38, 51, 57, 68, 56, 53, 54, 44, 45, 48, 39, 54, 47, 26, 39, 40, 39, 38, 37, 40,
+    50, 71, 65, 58, 56, 67, 73, 200, 222, 111, 56, 25, 22, 15, 18, 15, 7, 9, 18, 10,
+];
+
+#[test]
+fn limit_returns_within_twenty_seconds_after_the_delays_of_a_starved_host() {
+    let get_delay_ms = |time_ms: usize| {
+        let index = (time_ms / 100).checked_sub(50);
+        index
+            .and_then(|index| RECORDED_DELAYS_MS.get(index))
+            .map_or(0.0, |&ms| f64::from(ms))
+    };
+    let trace = simulate_link(40, |time_ms| Conditions {
+        // The host reads less while its delay is long.
+        capacity: (40.0 / get_delay_ms(time_ms)).min(1.0),
+        buffer_ms: 0.0,
+        demands: [0.31, 0.0, 0.0],
+        external_delay_ms: get_delay_ms(time_ms + FEEDBACK_LAG_MS),
+        ..HEALTHY
+    });
+    assert_eq!(
+        trace.get_mean(35..40, |step| step.total_percent as f64),
+        85.0
+    );
+}
+
+#[test]
+fn limit_returns_within_half_a_minute_after_a_queue_although_it_is_unused() {
+    let trace = simulate_link(60, |time_ms| Conditions {
+        capacity: if time_ms < 10_000 { 0.5 } else { 1.0 },
+        demands: [if time_ms < 5_000 { 0.7 } else { 0.2 }, 0.0, 0.0],
+        ..FIFO_LINK
+    });
+    assert!(trace.get_max(15..20, |step| step.total_percent as f64) < 70.0);
+    assert_eq!(
+        trace.get_mean(35..60, |step| step.total_percent as f64),
+        85.0
+    );
+}
+
+/// The delay grows and falls like a queue, but the host reads less meanwhile than it has read before.
+#[test]
+fn gradual_delay_that_begins_at_a_low_rate_lowers_no_estimate() {
+    let get_delay_ms =
+        |time_ms: usize| 250.0 - (time_ms % 4_000).abs_diff(3_000).min(500) as f64 / 2.0;
+    let trace = simulate_link(60, |time_ms| Conditions {
+        capacity: if get_delay_ms(time_ms) > 0.0 {
+            0.15
+        } else {
+            1.0
+        },
+        buffer_ms: 0.0,
+        demands: [0.31, 0.0, 0.0],
+        external_delay_ms: get_delay_ms(time_ms + FEEDBACK_LAG_MS),
+        ..HEALTHY
+    });
+    assert_eq!(
+        trace.get_mean(57..58, |step| step.total_percent as f64),
+        85.0
+    );
+}
