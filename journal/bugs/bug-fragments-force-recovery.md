@@ -21,3 +21,20 @@ There, `window_that_a_driver_with_several_pages_per_packet_closes_is_detected` a
 So is `fragmented_segments_do_not_put_the_window_at_risk_after_a_stall` in `crates/network/src/window_risk.rs`, for the third risk. No test sends real fragments.
 
 **Cost.** The first risk, which 0.4.0 has too. Hosts with small pages save a system call per read.
+
+## A second attempt
+
+**Fixed: the second risk, where the kernel grants the buffer.** A large page mattered only because the buffer was fixed in bytes. A socket now requests 2,048 pages, and one with 1,536 is not checked between polls, as on a host with small pages.
+That is 32 MiB with pages of 16 KiB, which `deploy/90-vatrena.conf` permits, and 128 MiB with 64 KiB, for which it must be edited. `only_a_byzantine_peer_fills_the_requested_buffer_between_polls` fails without the change,
+and so did one trial with a real socket of 32 MiB, which is not a test because it depends on `net.ipv4.tcp_rmem`. The expected failure for large pages has a capped buffer, and stays.
+
+**The first and third risks stay.** With real fragments, 5 segments of 16,000 bytes arrived as 150 fragments. The socket showed 5 segments and 189,760 bytes of memory, as it would for a driver with large buffers. These ways to tell the two apart fail:
+
+| Evidence | Why it fails |
+|---|---|
+| The host's count of reassembled fragments | It is not per socket. Where it matters, f peers are Byzantine, and one fragment of theirs would excuse a correct peer's full socket. The third risk would become a fork, and the first would stay |
+| The memory per segment of the other sockets | Of the 2f peers, f may show any figure. With 3 validators, one high and one low socket fit both explanations |
+| A socket filter | It runs after reassembly, and sees neither the memory nor the fragments. By a model's knowledge of Linux, fragments with the don't-fragment bit yield a packet that has it too |
+| Waiting for that peer alone, instead of a recovery | A correct peer closes a connection that it cannot write to, and the attacker closes its own too. Messages may then be lost, which is what the 66 s are for |
+
+So only something in front of the reassembly can remove the third risk. The nftables table in [the manual](../../docs/network.md#barriers-and-stalls) did: no byte of those segments arrived. Only its IPv4 rule was tried. The node cannot install it without privileges.

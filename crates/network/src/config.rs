@@ -12,6 +12,7 @@ use crate::flow_relay::FlowRelay;
 use crate::frame::{MAX_BULK_FRAME_BYTES, PRIORITY_COUNT};
 use crate::tls::Identity;
 use crate::usage::UsageMeter;
+use crate::window_risk::compute_control_buffer_bytes;
 
 /// The class of traffic that a mesh carries. A connection between different planes is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -142,6 +143,7 @@ impl MeshConfig {
         listen_address: Option<SocketAddr>,
         peers: Vec<PeerConfig>,
     ) -> Self {
+        let page_bytes = rustix::param::page_size();
         Self {
             plane: Plane::Bulk,
             chain_id,
@@ -157,8 +159,8 @@ impl MeshConfig {
             poll_budget_bytes: 2 << 20,
             wake_interval: Duration::ZERO,
             stall_threshold: None,
-            control_receive_buffer_bytes: 16 << 20,
-            page_bytes: rustix::param::page_size(),
+            control_receive_buffer_bytes: compute_control_buffer_bytes(page_bytes),
+            page_bytes,
             max_excess_input_bytes: 2 << 20,
             receive_limit: None,
             usage_meter: UsageMeter::default(),

@@ -14,8 +14,8 @@ use crate::error::ConnectionError;
 use crate::frame::Priority;
 use crate::socket::SOCKET_INTEREST;
 use crate::window_risk::{
-    InputPeriod, LARGE_PAGE_BYTES, WindowState, has_oversized_packets, is_nearly_empty,
-    is_nearly_full,
+    InputPeriod, LARGE_PAGE_BYTES, WindowState, can_fill_between_polls, has_oversized_packets,
+    is_nearly_empty, is_nearly_full,
 };
 
 /// Added to the wait of a throttled peer, so that it causes few wake-ups.
@@ -137,7 +137,7 @@ impl Peer {
             && socket.get_receive_memory().is_none_or(is_at_risk)
     }
 
-    /// Like [`Self::is_window_at_risk`], without a preceding stall. With small pages, a full socket then
+    /// Like [`Self::is_window_at_risk`], without a preceding stall. With a buffer of many pages, a full socket then
     /// proves a Byzantine peer, which must not be able to interrupt the input. The memory per segment is
     /// no evidence of a large buffer per packet on its own, since a peer can raise it with IP fragments.
     pub(crate) fn is_window_at_risk_between_polls(
@@ -150,7 +150,8 @@ impl Peer {
         };
         let socket = &connection.transport.socket;
         let is_filled_by_oversized_packets = |[allocated_bytes, buffer_bytes]: [usize; 2]| {
-            is_nearly_full(allocated_bytes as u64, buffer_bytes as u64)
+            can_fill_between_polls(buffer_bytes, config.page_bytes)
+                && is_nearly_full(allocated_bytes as u64, buffer_bytes as u64)
                 && socket.get_segment_count().is_some_and(|count| {
                     let segment_count = count.wrapping_sub(connection.drained_segment_count);
                     has_oversized_packets(allocated_bytes as u64, segment_count.into())

@@ -13,6 +13,18 @@ const MAX_FRAME_OVERHEAD_BYTES: u64 = 128;
 const MAX_ORDINARY_PACKET_BYTES: u64 = 5 << 10;
 /// With this much memory per packet, an honest peer can close the window between two polls.
 pub(crate) const LARGE_PAGE_BYTES: usize = 16 << 10;
+/// It cannot if the buffer has this many pages: an honest peer of 64 sends about 860 packets in Δ/2.
+const MIN_BUFFER_PAGE_COUNT: usize = 1_536;
+
+/// Returns the receive buffer that a control socket requests.
+pub(crate) fn compute_control_buffer_bytes(page_bytes: usize) -> usize {
+    (2_048 * page_bytes).max(16 << 20)
+}
+
+/// Returns whether an honest peer can close the window between two polls, with a page per packet.
+pub(crate) fn can_fill_between_polls(buffer_bytes: usize, page_bytes: usize) -> bool {
+    page_bytes >= LARGE_PAGE_BYTES && buffer_bytes < MIN_BUFFER_PAGE_COUNT * page_bytes
+}
 
 /// Returns whether a socket is three quarters full. The kernel closes the window at 15/16.
 pub(crate) fn is_nearly_full(allocated_bytes: u64, buffer_bytes: u64) -> bool {
@@ -125,6 +137,19 @@ mod tests {
                 is_oversized
             );
         }
+    }
+
+    /// Otherwise its IP fragments would interrupt the input of a host with large pages at any time.
+    #[test]
+    fn only_a_byzantine_peer_fills_the_requested_buffer_between_polls() {
+        const HONEST_PACKET_COUNT: usize = 860;
+        for page_bytes in [4 << 10, 16 << 10, 64 << 10] {
+            let buffer_bytes = compute_control_buffer_bytes(page_bytes);
+            let honest_bytes = HONEST_PACKET_COUNT * (page_bytes + (1 << 10));
+            assert!(!is_nearly_full(honest_bytes as u64, buffer_bytes as u64));
+            assert!(!can_fill_between_polls(buffer_bytes, page_bytes));
+        }
+        assert!(can_fill_between_polls(32 << 20, 64 << 10));
     }
 
     /// The balance is that of 64 validators at Δ = 100 ms, after a stall of 10Δ.
