@@ -126,6 +126,12 @@ fn a_log_larger_than_the_budget_survives_kills_an_outage_and_a_restore() {
         .assert_exit(1)
         .assert_contains("already has a log");
     cluster.assert_passes_audit("validator-1");
+    fs::remove_dir_all(cluster.get_path("validator-1/data/manifest")).unwrap();
+    // Without the manifest, an index whose last entry of a lane is evicted counts as lost too.
+    fs::remove_file(cluster.get_path("validator-1/data/batches/checkpoint")).unwrap();
+    cluster
+        .run_command("audit --genesis genesis.toml validator-1")
+        .assert_exit(0);
     fs::rename(&mounted, &unmounted).unwrap();
     cluster
         .run_command("audit --genesis genesis.toml validator-0")

@@ -143,7 +143,11 @@ impl StorageError {
 /// Returns whether a failed read shows that the disk has lost the bytes. Other failures, such as a lack
 /// of descriptors, say nothing about the file.
 pub fn is_bad_sector(cause: &io::Error) -> bool {
-    cause.raw_os_error() == Some(libc::EIO)
+    // A direct read returns the block layer's own codes for a medium error and for a failed integrity check.
+    matches!(
+        cause.raw_os_error(),
+        Some(libc::EIO | libc::ENODATA | libc::EILSEQ)
+    )
 }
 
 /// Adds the operation and the path to an [`io::Error`].
@@ -198,6 +202,19 @@ impl FailureLatch {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn medium_error_of_a_direct_read_is_corruption() {
+        for (code, expected) in [
+            (libc::ENODATA, true),
+            (libc::EILSEQ, true),
+            (libc::EMFILE, false),
+        ] {
+            let error =
+                StorageError::from_failed_read("a".as_ref(), io::Error::from_raw_os_error(code));
+            assert_eq!(error.is_corruption(), expected, "{error}");
+        }
+    }
 
     #[test]
     fn first_failure_is_returned_by_every_later_write() {

@@ -109,6 +109,11 @@ impl FinalizedLog {
             .is_some_and(|log| log.contains_record(key))
     }
 
+    /// Returns whether only the object store need have the record.
+    pub fn is_evicted(&self, key: RecordKey) -> bool {
+        self.batches.get_files().0.is_evicted(key)
+    }
+
     /// Returns the last block that only the object store need have.
     pub fn get_evicted_cursor(&self) -> LogCursor {
         self.batches.get_files().0.get_evicted_cursor()

@@ -35,7 +35,7 @@ const CHECKPOINT_INTERVAL_COUNT: usize = 1024;
 const MAX_CORRUPT_HEIGHTS: usize = 4096;
 
 /// The values of an unavailable archive that are requested together.
-const REPAIR_WINDOW_COUNT: u64 = 256;
+pub(crate) const REPAIR_WINDOW_COUNT: u64 = 256;
 
 const HEIGHT_BYTES: usize = size_of::<u64>();
 
@@ -330,11 +330,11 @@ impl HeightStore {
         self.required_heights.lock().contains(&height)
     }
 
-    /// Has the unreadable values from `height` on fetched, into spare disk space.
-    pub(crate) fn request_window(&self, height: Height) {
+    /// Has up to `count` unreadable values from `height` on fetched, into spare disk space.
+    pub(crate) fn request_window(&self, height: Height, count: u64) {
         self.list_unavailable_values(height);
         // A failed read lists its height.
-        _ = Height::iter_range(height..height + REPAIR_WINDOW_COUNT)
+        _ = Height::iter_range(height..height + count)
             .all(|height| self.get_record(height).is_err());
     }
 

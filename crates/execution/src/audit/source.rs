@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use vatrena_ledger::ResultRecord;
 use vatrena_storage::{
-    BatchReader, BatchStore, BlockStore, HeightStore, Location, LogGap, NodeDirectory,
+    BatchReader, BatchStore, BlockStore, HeightStore, Location, LogGap, NodeDirectory, RecordKey,
     SEGMENT_DIRECTORY, SealedLog, read_result_record,
 };
 use vatrena_types::{BatchId, BlockHeader, Committee, FinalizedBlock, Height, ValidatorIndex};
@@ -32,6 +32,7 @@ pub struct StoredBatch {
 pub struct StoredLog {
     blocks: BlockStore,
     batches: BatchReader,
+    sealed_log: Option<Arc<SealedLog>>,
     /// Absent if the operator deleted it, since it is derived data.
     results: Option<HeightStore>,
     /// The batch store indexes the bodies up to this height by lane height.
@@ -108,6 +109,7 @@ impl StoredLog {
             unindexed_batches: unindexed_batches.collect(),
             indexed_height: recovered.assembled_height,
             executed_height,
+            sealed_log: sealed_log.cloned(),
             blocks,
             batches,
             results,
@@ -132,7 +134,10 @@ impl StoredLog {
             handle_step(Step::Header(block))?;
             let locations =
                 (height > self.indexed_height && has_bodies).then(|| self.locate_batches(&header));
-            if matches!(locations, Some(None)) {
+            // Without the manifest, nothing shows that the block is evicted.
+            let is_sealed =
+                (self.sealed_log.as_ref()).is_some_and(|log| height <= log.get_sealed_height());
+            if matches!(locations, Some(None)) && !is_sealed {
                 self.check_never_stored(height)?;
                 has_bodies = false;
             }
@@ -176,12 +181,13 @@ impl StoredLog {
         height: u64,
         location: Option<Location>,
     ) -> Result<Bytes> {
-        match location {
-            Some(location) => Ok(self.batches.read_batch(location)?),
-            None => self
-                .batches
-                .read_ordered(lane, height)?
-                .context("it is not in the index"),
+        if let Some(location) = location {
+            return Ok(self.batches.read_batch(location)?);
+        }
+        let key = RecordKey::Batch((lane, height));
+        match (self.batches.read_ordered(lane, height)?, &self.sealed_log) {
+            (None, Some(log)) if log.contains_record(key) => Ok(log.read_record(key)?),
+            (bytes, _) => bytes.context("it is not in the index"),
         }
     }
 

@@ -27,6 +27,8 @@ const INTACT_RUN_LENGTH: usize = 256;
 const MAX_BLOCKS_PER_STEP: usize = 4_096;
 /// With a batch of an unavailable archive, those of this many later blocks are requested too.
 const ARCHIVE_WINDOW_BLOCKS: u64 = 128;
+/// The time between two passes while batches arrive. With little free space, a pass requests only one block.
+const ACTIVE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// After this long, a batch that is still corrupt may be requested again.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this long, the segments may be searched again for the batch of a damaged index entry.
@@ -55,12 +57,21 @@ pub(super) fn run_repairer(context: &BulkContext, bulk: QueueSender<BulkInput>) 
         search: None,
         searched: BTreeMap::new(),
     };
+    let mut active_until = Instant::now();
     while !context.is_stopping() {
-        std::thread::sleep(STOP_CHECK_INTERVAL);
+        std::thread::sleep(match Instant::now() < active_until {
+            true => ACTIVE_POLL_INTERVAL,
+            false => STOP_CHECK_INTERVAL,
+        });
         repairer.start_search();
         repairer.advance_search();
         repairer.requested.retain(|&position, requested_at| {
-            requested_at.elapsed() < REPAIR_TIMEOUT && is_unreadable(&context.log, position)
+            let is_pending = requested_at.elapsed() < REPAIR_TIMEOUT;
+            let has_arrived = is_pending && !is_unreadable(&context.log, position);
+            if has_arrived {
+                active_until = Instant::now() + 2 * STOP_CHECK_INTERVAL;
+            }
+            is_pending && !has_arrived
         });
         repairer.request_reported();
         repairer.advance_scan();
@@ -80,11 +91,16 @@ impl Repairer<'_> {
             })
     }
 
-    /// Returns whether the batches of the block at `height` may be fetched before the node needs them.
+    /// Returns whether the batches of the block at `height` may be fetched before the node needs them. While sealed
+    /// segments are being written again, an evicted block outside their window would be evicted again before its use.
     fn can_prefetch(&self, height: Height) -> bool {
         let log = &self.context.log;
-        height > log.get_evicted_cursor().height
-            || !(log.get_sealed_log()).is_some_and(|sealed_log| sealed_log.is_repair_buffer_full())
+        match log.get_sealed_log().and_then(|log| log.get_repair_window()) {
+            Some(window) if height <= log.get_evicted_cursor().height => {
+                window.contains(&height) && self.has_disk_space(RepairPriority::Required)
+            }
+            _ => self.has_disk_space(RepairPriority::Optional),
+        }
     }
 
     /// Starts to search the segments for one unindexed batch whose request has timed out.
@@ -131,15 +147,15 @@ impl Repairer<'_> {
             if !self.requested.contains_key(&(lane, lane_height))
                 && self.has_disk_space(priority)
                 && let Some((next_height, entry)) = log.find_ordering_block((lane, lane_height))
-                && (priority > RepairPriority::Optional || self.can_prefetch(next_height))
             {
                 if is_corrupt(log, (lane, lane_height)) {
                     self.request_batches(lane, &entry, is_corrupt);
-                    // A paused scan of evicted blocks must not delay the repair of local ones.
-                    let is_waiting = (self.scan.as_ref())
-                        .is_some_and(|scan| !self.can_prefetch(scan.next_height));
-                    self.scan
-                        .take_if(|_| is_waiting && next_height > log.get_evicted_cursor().height);
+                    // A paused scan must not delay this one.
+                    if (self.scan.as_ref()).is_some_and(|scan| !self.can_prefetch(scan.next_height))
+                        && self.can_prefetch(next_height)
+                    {
+                        self.scan = None;
+                    }
                     self.scan.get_or_insert(Scan {
                         next_height,
                         intact_count: 0,
@@ -169,8 +185,7 @@ impl Repairer<'_> {
         for _ in 0..MAX_BLOCKS_PER_STEP {
             let has_room = (self.scan.as_ref())
                 .is_some_and(|scan| self.can_prefetch(scan.next_height))
-                && self.requested.len() < MAX_REQUESTED_BATCHES
-                && self.has_disk_space(RepairPriority::Optional);
+                && self.requested.len() < MAX_REQUESTED_BATCHES;
             let Some(mut scan) = self.scan.take_if(|_| has_room) else {
                 return;
             };

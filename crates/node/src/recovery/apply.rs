@@ -78,7 +78,7 @@ pub fn apply_decision(
     let kept = prepare_log(
         node,
         &genesis,
-        (&decision, reported_absences.unwrap_or_default()),
+        (&decision, reported_absences),
         abandons_unreported,
     )?;
     store_decision(&files, decision, reported_absences.is_some())?;
@@ -89,7 +89,7 @@ pub fn apply_decision(
 fn prepare_log(
     node: &StoppedNode,
     genesis: &Genesis,
-    (decision, reported_absences): (&Decision, AbsentStores),
+    (decision, reported_absences): (&Decision, Option<AbsentStores>),
     abandons_unreported: bool,
 ) -> Result<LogCursor> {
     let files = NodeFiles(node.directory.clone());
@@ -109,7 +109,21 @@ fn prepare_log(
         })
         .and_then(|fork| fork.blocks.last());
     // The node's report may have had what an unmounted volume hides now, and a commit would set that aside.
-    let mut refusals = describe_new_absences(&files, reported_absences)?;
+    let mut refusals = describe_new_absences(&files, reported_absences.unwrap_or_default())?;
+    // `decide` has listed these for a node with a report.
+    let unreadable = store.iter().flat_map(|store| &store.unreadable);
+    refusals.extend(
+        unreadable
+            .filter(|blocks| {
+                reported_absences.is_none() && blocks.last_height > decision.agreed.height
+            })
+            .map(|blocks| {
+                format!(
+                    "the store may have later blocks that no report had: {}; repair that object",
+                    blocks.cause
+                )
+            }),
+    );
     if plan.has_unreported_blocks
         || forked_end.is_some_and(|block| !decision.is_reported(&block.header))
     {

@@ -297,7 +297,9 @@ impl LogScan<'_> {
         record: RecordKey,
         read_record: impl Fn(&Self) -> vatrena_storage::Result<()>,
     ) {
+        // The repair of the store's segments fetches evicted records in their order, and reports that.
         if self.unrepaired.len() < MAX_UNREPAIRED_COUNT
+            && !self.context.log.is_evicted(record)
             && !self.unrepaired.contains_key(&record)
             && !self.context.supervisor.is_stopping()
             && read_record(self).is_err_and(|error| error.is_corruption())
@@ -351,6 +353,7 @@ impl LogScan<'_> {
             && let Some(record) = self.rechecks.pop_front()
         {
             let is_repaired = match record {
+                _ if context.log.is_evicted(record) => true,
                 RecordKey::Header(height) if is_disk_low && blocks.is_corrupt(height) => false,
                 RecordKey::Results(height) if is_disk_low && results.is_corrupt(height) => false,
                 RecordKey::Header(height) => {

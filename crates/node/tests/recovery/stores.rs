@@ -873,7 +873,13 @@ fn fetched_records_stay_on_the_disk_until_their_segment_is_repaired() {
         let results = Some(node.results.get_height_store());
         (node.worker).run_round(Duration::from_secs(second), results, space);
     }
-    assert!(node.worker.create_report(Duration::ZERO).damage.is_some());
+    let window = node
+        .log
+        .get_sealed_log()
+        .unwrap()
+        .get_repair_window()
+        .unwrap();
+    assert!(window.start == 1 && window.end < 20, "{window:?}");
     for id in batches.iter().map(|batch| batch.get_id()) {
         assert!(
             node.log.read_batch(id.lane, id.height).is_ok(),
@@ -907,4 +913,71 @@ fn later_blocks_are_evicted_while_an_adopted_segment_awaits_its_repair() {
             "no later block is evicted with has_lost_segment = {has_lost_segment}"
         );
     }
+}
+
+#[test]
+fn local_copy_of_a_missing_segment_stays_while_an_earlier_one_awaits_its_repair() {
+    let (chain, nodes) = (create_chain(44), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..=12], true);
+    nodes[0].seal_blocks(&chain[12], true);
+    nodes[0].write_blocks(&chain[13..], true);
+    nodes[0].seal_blocks(&chain[44], false);
+    (nodes[0].store.objects.lock()).retain(|name, _| {
+        !name.starts_with("log/")
+            || [1, 20]
+                .iter()
+                .all(|height| !parse_heights(name).contains(height))
+    });
+    let mut node = nodes[0].start_node();
+    let mut run_rounds = |seconds: std::ops::Range<u64>| {
+        for now in seconds.map(Duration::from_secs) {
+            (node.worker).run_round(
+                now,
+                Some(node.results.get_height_store()),
+                DiskSpace::default(),
+            );
+        }
+    };
+    run_rounds(0..2);
+    (node.log.get_sealed_log().unwrap().read_block(Height(1))).unwrap_err();
+    run_rounds(2..3);
+    nodes[0].write_snapshot(&chain[44]);
+    run_rounds(3..20);
+    assert!(node.log.get_evicted_cursor().height > 20);
+    for id in chain[20].batches.iter().map(|batch| batch.get_id()) {
+        assert!(
+            node.log.read_batch(id.lane, id.height).is_ok(),
+            "{id:?} is lost"
+        );
+    }
+}
+
+#[test]
+fn node_whose_store_has_an_unreported_damaged_segment_is_refused() {
+    let (chain, mut nodes) = (create_chain(8), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..=5], true);
+    nodes[0].seal_blocks(&chain[5], false);
+    let (old_disk, listed_objects) = (
+        nodes[0].files.disk.copy_disk(0),
+        nodes[0].store.objects.lock().clone(),
+    );
+    nodes[0].write_blocks(&chain[6..], true);
+    nodes[0].seal_blocks(&chain[8], false);
+    nodes[0].files.disk = old_disk;
+    let store = &nodes[0].store;
+    let later_objects = std::mem::replace(&mut *store.objects.lock(), listed_objects);
+    for (name, contents) in later_objects {
+        if name.starts_with("log/") && *parse_heights(&name).end() > 5 {
+            store.objects.lock().insert(name.clone(), contents);
+            store.damage_object(&name, 9);
+        }
+    }
+    nodes[1].write_blocks(&chain[1..=5], true);
+    let (decision, _) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes[1..]), None).unwrap();
+    let error = nodes[0].apply_decision(&decision).unwrap_err().to_string();
+    assert!(
+        error.contains(".segment") && error.contains("--abandon-unreported"),
+        "{error}"
+    );
 }

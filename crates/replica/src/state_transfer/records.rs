@@ -169,6 +169,8 @@ impl RecordFetcher {
                     store.write_record(&certificates, block.get_batches_and_groups())?;
                     outcome = Outcome::Answered;
                 }
+                // A repair fetches the batches while it fetches the records.
+                Err(Outcome::Incomplete) => break,
                 Err(failure) => {
                     outcome = failure;
                     break;

@@ -1,12 +1,12 @@
 //! Removes the staging files that the sealed log replaces. The manifest forgets a file before it is deleted.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use vatrena_types::{FinalizedBlock, Height, decode};
 
 use super::policy::{
-    EvictionBounds, RepairBufferLevel, compute_excess_bytes, select_evicted_height,
+    EvictionBounds, can_retain_copies, compute_excess_bytes, select_evicted_height,
 };
 use super::summary::{BlockRange, FileSummary, Removal};
 use crate::disk::OpenMode;
@@ -173,10 +173,9 @@ impl<'a> Eviction<'a> {
             .filter(has_fetched_record)
             .map(FileSummary::get_size_bytes)
             .sum();
-        let level = RepairBufferLevel::new(fetched_bytes, self.count_staged_bytes(), space);
-        (self.sealed_log.is_repair_buffer_full).store(level != RepairBufferLevel::HasRoom, Relaxed);
+        let has_space = can_retain_copies(fetched_bytes, self.count_staged_bytes(), space);
         self.retained_ranges.extend(adopted);
-        (self.retained_ranges).extend(fetched.filter(|_| level != RepairBufferLevel::Overflowing));
+        self.retained_ranges.extend(fetched.filter(|_| has_space));
     }
 
     fn plan_removal(&self, summary: &FileSummary, evicted: &LogCursor) -> Option<(Removal, u64)> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use vatrena_types::Height;
 
+use crate::height_store::REPAIR_WINDOW_COUNT;
 use crate::{DiskSpace, StoreOwner};
 
 /// Each holds a segment in memory. With several, one is uploaded while another is read back.
@@ -17,6 +18,9 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// The staging files keep sealed blocks, for fast reads, up to this fraction of the usable space. The rest is for
 /// outages of the store, and for the merges of the indexes.
 const CACHE_DIVISOR: u64 = 8;
+/// A repair fetches ahead into this fraction of the free space.
+const REPAIR_WINDOW_DIVISOR: u64 = 8;
+const MIN_REPAIR_WINDOW_COUNT: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct TierConfig {
@@ -246,26 +250,16 @@ pub(super) fn compute_excess_bytes(staged_bytes: u64, space: DiskSpace) -> u64 {
     )
 }
 
-/// How much of the disk the records take that were fetched for the repair of sealed segments.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum RepairBufferLevel {
-    HasRoom,
-    /// No further record is fetched in advance.
-    Full,
-    /// Other readers have fetched so much that the records are evicted, and fetched again later.
-    Overflowing,
+/// Returns how many blocks of `block_bytes` a repair fetches ahead.
+pub(super) fn compute_window_count(block_bytes: u64, space: DiskSpace) -> u64 {
+    let window_bytes = space.get_usable_bytes() / REPAIR_WINDOW_DIVISOR;
+    (window_bytes / block_bytes.max(1)).clamp(MIN_REPAIR_WINDOW_COUNT, REPAIR_WINDOW_COUNT)
 }
 
-impl RepairBufferLevel {
-    /// `fetched_bytes` are part of `staged_bytes`.
-    pub fn new(fetched_bytes: u64, staged_bytes: u64, space: DiskSpace) -> Self {
-        let usable_bytes = (staged_bytes + space.free_bytes).saturating_sub(space.min_free_bytes);
-        match fetched_bytes {
-            bytes if bytes > usable_bytes / 4 * 3 => Self::Overflowing,
-            bytes if bytes > usable_bytes / 4 => Self::Full,
-            _ => Self::HasRoom,
-        }
-    }
+/// Returns whether the disk may keep `fetched_bytes` of `staged_bytes` for a repair. Other readers of lost blocks can
+/// fetch any amount.
+pub(super) fn can_retain_copies(fetched_bytes: u64, staged_bytes: u64, space: DiskSpace) -> bool {
+    fetched_bytes <= (staged_bytes + space.free_bytes).saturating_sub(space.min_free_bytes) / 2
 }
 
 /// Returns the lowest of `heights` whose eviction frees `excess_bytes`, or else as much as the highest does.

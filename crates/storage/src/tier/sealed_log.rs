@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -69,8 +69,8 @@ pub struct SealedLog {
     failed_height: Mutex<Option<Height>>,
     /// Set while the store is known to have another owner or another chain.
     pub(super) is_foreign: AtomicBool,
-    /// See [`Self::is_repair_buffer_full`].
-    pub(super) is_repair_buffer_full: AtomicBool,
+    /// See [`Self::get_repair_window`].
+    pub(super) repair_window: Mutex<Option<Range<Height>>>,
 }
 
 impl SealedLog {
@@ -88,7 +88,7 @@ impl SealedLog {
             run_cache: RunCache::default(),
             failed_height: Mutex::default(),
             is_foreign: AtomicBool::new(false),
-            is_repair_buffer_full: AtomicBool::new(false),
+            repair_window: Mutex::default(),
         }))
     }
 
@@ -102,10 +102,9 @@ impl SealedLog {
         self.store.get_failure().is_some()
     }
 
-    /// Returns whether the local copies that await the repair of their segments have their share of the disk. Evicted
-    /// records are then fetched only if the node needs them now.
-    pub fn is_repair_buffer_full(&self) -> bool {
-        self.is_repair_buffer_full.load(Relaxed)
+    /// While segments are being written again, returns the blocks that this needs next, and for which the disk has space.
+    pub fn get_repair_window(&self) -> Option<Range<Height>> {
+        self.repair_window.lock().clone()
     }
 
     /// Returns the height of the last sealed block.

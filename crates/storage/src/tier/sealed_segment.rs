@@ -83,14 +83,25 @@ impl SegmentBuilder {
         self.last.is_none()
     }
 
-    pub fn is_full(&self, segment_bytes: u64) -> bool {
-        let sections = self.sections.iter();
-        sections
-            .clone()
+    fn get_size_bytes(&self) -> u64 {
+        (self.sections.iter())
             .map(|section| section.bytes.len() as u64)
-            .sum::<u64>()
-            >= segment_bytes
-            || sections.map(|section| section.entries.len()).sum::<usize>() >= MAX_RECORD_COUNT
+            .sum()
+    }
+
+    /// Returns the mean size of the appended blocks, or `None` if there is none.
+    pub fn compute_block_bytes(&self) -> Option<u64> {
+        self.get_size_bytes()
+            .checked_div(self.get_next_height() - self.first_height)
+    }
+
+    pub fn is_full(&self, segment_bytes: u64) -> bool {
+        let record_count: usize = self
+            .sections
+            .iter()
+            .map(|section| section.entries.len())
+            .sum();
+        self.get_size_bytes() >= segment_bytes || record_count >= MAX_RECORD_COUNT
     }
 
     pub fn append_block(&mut self, block: &EncodedBlock) {

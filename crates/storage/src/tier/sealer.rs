@@ -12,16 +12,21 @@ use crate::error::IoContext;
 use crate::{FinalizedLog, HeightStore, LogError, RecordKey, Result, SealedLog};
 
 /// Appends blocks up to `last_height` until `builder` is full. If a record cannot be read, it has that fetched from
-/// peers and returns it.
+/// peers and returns it. A header or a result record is requested with those of the next `window_count` blocks.
 pub(super) fn append_blocks(
     builder: &mut SegmentBuilder,
     log: &FinalizedLog,
     results: &HeightStore,
     last_height: Height,
-    segment_bytes: u64,
+    (segment_bytes, window_count): (u64, u64),
 ) -> Result<(), RecordKey> {
     while builder.get_next_height() <= last_height && !builder.is_full(segment_bytes) {
-        builder.append_block(&read_block(log, results, builder.get_next_height())?);
+        builder.append_block(&read_block(
+            log,
+            results,
+            builder.get_next_height(),
+            window_count,
+        )?);
     }
     Ok(())
 }
@@ -30,12 +35,15 @@ fn read_block(
     log: &FinalizedLog,
     results: &HeightStore,
     height: Height,
+    window_count: u64,
 ) -> Result<EncodedBlock, RecordKey> {
     let [finalized_block, results] =
         [log.get_block_store().get_height_store(), results].map(|store| {
             let value = store.get_record(height).ok().flatten();
             if value.is_none() {
-                store.request_window(height);
+                store.request_window(height, window_count);
+                // Only sealing frees disk space, so it does not wait for any.
+                store.request_repair(height);
             }
             value
         });

@@ -20,6 +20,7 @@ use super::policy::{ChainMatch, EvictionBounds, Observation, Step, TierConfig, T
 use super::sealed_segment::SegmentBuilder;
 use super::sealer::{UploadQueue, append_blocks};
 use crate::disk::DiskPath;
+use crate::height_store::REPAIR_WINDOW_COUNT;
 use crate::manifest::Edit;
 use crate::{
     DiskSpace, FinalizedLog, HeightStore, Manifest, RecordKey, Result, SealedLog, StoreOwner,
@@ -92,9 +93,11 @@ pub struct TierWorker {
     /// Exists while segments are suspect.
     search: Option<MissingSegmentSearch>,
     repair: Option<Repair>,
-    /// The evicted height at the time when segments became suspect.
+    /// Set while segments are suspect, once [`Self::check_unevicted_segments`] has run: the evicted height at that time.
     suspect_end: Option<Height>,
     repaired_count: u64,
+    /// The mean size of the blocks that were last repaired.
+    repaired_block_bytes: u64,
     snapshot_height: Height,
     backup: Option<BackupJob>,
     collector: BackupCollector,
@@ -136,6 +139,7 @@ impl TierWorker {
             repair: None,
             suspect_end: None,
             repaired_count: 0,
+            repaired_block_bytes: config.segment_bytes,
             snapshot_height: Height(0),
             backup: None,
             collector: BackupCollector::default(),
@@ -160,6 +164,9 @@ impl TierWorker {
             self.backlog_since.get_or_insert(now);
         } else if !self.builder.is_empty() || observation.upload_count == 0 {
             self.backlog_since = None;
+        }
+        if self.state.suspect_height.is_none() {
+            *self.sealed_log.repair_window.lock() = None;
         }
         let steps = self.policy.plan_steps(now, &observation);
         for &step in &steps {
@@ -316,7 +323,7 @@ impl TierWorker {
                     &self.log,
                     get_results(),
                     last_height,
-                    self.config.segment_bytes,
+                    (self.config.segment_bytes, REPAIR_WINDOW_COUNT),
                 )
                 .err();
             }
@@ -332,7 +339,7 @@ impl TierWorker {
                 self.sampled_height = Some(Height(1 + random % height_count));
                 repair_change(&self.sealed_log.store, &self.data_directory, random)?;
             }
-            Step::AdvanceRepair => self.advance_repair(get_results())?,
+            Step::AdvanceRepair => self.advance_repair(get_results(), space)?,
             Step::StartBackup | Step::UploadBackupPart => match self.advance_backup() {
                 Err(error) if !error.is_archive_unavailable() => {
                     tracing::info!(%error, "starting the backup again");
@@ -350,8 +357,11 @@ impl TierWorker {
     fn evict_blocks(&mut self, results: &HeightStore, space: DiskSpace) -> Result<()> {
         let mut eviction = Eviction::list_files(&self.log, results, &self.sealed_log)?;
         let evicted_height = self.log.get_evicted_cursor().height;
-        self.suspect_end =
-            (self.state.suspect_height).map(|_| self.suspect_end.unwrap_or(evicted_height));
+        self.suspect_end
+            .take_if(|_| self.state.suspect_height.is_none());
+        if self.state.suspect_height.is_some() && self.suspect_end.is_none() {
+            return Ok(());
+        }
         let suspect_blocks = (self.state.suspect_height).zip(self.suspect_end).map(
             |(first_height, evicted_height)| SuspectBlocks {
                 first_height,

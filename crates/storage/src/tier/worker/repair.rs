@@ -6,9 +6,10 @@ use super::TierWorker;
 use crate::tier::catalog::insert_entry;
 use crate::tier::checkpoint::TierState;
 use crate::tier::listing::MissingSegmentSearch;
+use crate::tier::policy::compute_window_count;
 use crate::tier::sealed_segment::SegmentBuilder;
 use crate::tier::sealer::{append_blocks, upload_segment};
-use crate::{HeightStore, RecordKey, Result};
+use crate::{DiskSpace, HeightStore, RecordKey, Result};
 
 /// One step looks for this many segments, and so reads at most a few catalogs.
 const SEARCHED_ENTRY_COUNT: usize = 64;
@@ -22,19 +23,28 @@ pub(super) struct Repair {
 
 impl TierWorker {
     /// Verifies the suspect segment, or continues its replacement from the staging files, its intact records and peers.
-    pub(super) fn advance_repair(&mut self, results: &HeightStore) -> Result<()> {
+    pub(super) fn advance_repair(&mut self, results: &HeightStore, space: DiskSpace) -> Result<()> {
+        if self.state.suspect_height.is_some() && self.suspect_end.is_none() {
+            self.check_unevicted_segments()?;
+        }
         let Some(repair) = &mut self.repair else {
             return self.verify_suspect_segment();
         };
-        if append_blocks(
+        let window_count = compute_window_count(self.repaired_block_bytes, space);
+        let result = append_blocks(
             &mut repair.builder,
             &self.log,
             results,
             repair.last_height,
-            self.config.segment_bytes,
-        )
-        .is_err()
-        {
+            (self.config.segment_bytes, window_count),
+        );
+        let height = repair.builder.get_next_height();
+        *self.sealed_log.repair_window.lock() = Some(height..height + window_count);
+        if let Some(block_bytes) = repair.builder.compute_block_bytes() {
+            // One small block does not widen the window.
+            self.repaired_block_bytes = block_bytes.max(self.repaired_block_bytes / 8 * 7);
+        }
+        if result.is_err() {
             return Ok(());
         }
         let Some(segment) = self
@@ -62,6 +72,24 @@ impl TierWorker {
             last_height = last_height.0,
             "wrote a sealed segment again"
         );
+        Ok(())
+    }
+
+    /// Looks for a missing segment above the evicted height, which the ascending search may reach only after a long
+    /// repair. If there is one, the sealed blocks count as adopted, so their local copies stay until they are checked.
+    fn check_unevicted_segments(&mut self) -> Result<()> {
+        let evicted_height = self.log.get_evicted_cursor().height;
+        let mut search = MissingSegmentSearch::new(evicted_height + 1);
+        let sealed_height = self.state.contents.get_sealed_height();
+        while self.state.adopted_height < sealed_height && !search.is_finished(&self.sealed_log) {
+            if search.check_next_entry(&self.sealed_log)?.is_some() {
+                self.commit_locally(TierState {
+                    adopted_height: sealed_height,
+                    ..self.state.clone()
+                })?;
+            }
+        }
+        self.suspect_end = Some(evicted_height);
         Ok(())
     }
 
