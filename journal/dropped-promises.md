@@ -1,7 +1,7 @@
 # Promises that the manual dropped, and its contradictions
 
 A model that wrote none of the code compared the manual of 0.6.0 with earlier ones and with itself. A shorter manual had lost promises that stay binding (W), and some pages disagreed (X).
-Each now has a test, and its sentence in the named page. The product broke one: the limits of a file in W10. The other tests existed, except the PIN's.
+Each now has its sentence in the named page, and a test unless its row says otherwise. The product broke one: the limits of a file in W10. The other tests existed, except the PIN's.
 
 ## Dropped
 
@@ -9,7 +9,7 @@ Each now has a test, and its sentence in the named page. The product broke one: 
 |---|---|---|---|
 | W5 | A cursor lasts until a recovery abandons its block, and is then refused, also by the libraries. No cursor into an abandoned block can stay valid | feeds | `a_feed_refuses_a_cursor_above_the_agreed_block_of_a_later_recovery`, `test_client_continues_only_with_the_decision` |
 | W6 | A call that ends as not sent reached no validator | api, cli, Python | `reports_not_sent_while_no_validator_is_reachable_and_resumes_after_it`, `test_payment_is_not_sent_while_no_validator_is_reachable` |
-| W6 | Clients of the previous release work until the activation, and then name the version that they lack. Those of 0.5.0 still read no balance; that is not restored | upgrades | `scripts/upgrade-check.py`, `outdated_release_decodes_all_changes_and_names_the_version_that_it_lacks` |
+| W6 | Clients of the previous release work until the activation, and then name the version that they lack. Those of 0.5.0 still read no balance; that is not restored | upgrades | CI has no old program; in one run, a client of 0.6.0 paid and read at a node of this release. `outdated_release_decodes_all_changes_and_names_the_version_that_it_lacks` |
 | W7 | `verify` exits with 1 for an invalid receipt | cli | `client_with_the_decision_refuses_an_abandoned_receipt_also_from_a_node_that_still_serves_it` |
 | W7 | `lookup` exits with 4 for an unused key | cli | `an_account_is_opened_funded_frozen_and_listed` |
 | W7 | `pay` exits with 1 if it is `not_sent` | cli | `timeout_does_not_confirm_the_payers_member` |
