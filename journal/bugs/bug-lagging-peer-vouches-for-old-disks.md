@@ -13,7 +13,7 @@ The rule is evaluated until the start-up ends. If a responder's disk is unchecke
 The certificate alone would not do. Its receivers would extend the last sealed block, and silently drop the confirmed blocks above it.
 Nor can a validator take its own signature in the certificate for proof that its disk is old: it also commit-votes for a block whose certificate it receives, without a lock.
 
-**Test.** `certificate_of_a_store_keeps_an_unchecked_old_disk_from_starting_beside_a_lagging_peer` and its control in `crates/consensus/tests/cluster/recovery.rs`, `stored_certificate_is_published_only_in_its_epoch`, and `an_old_disk_gets_the_newest_readable_certificate_of_its_store`.
+**Test.** `certificate_of_a_store_keeps_an_unchecked_old_disk_from_starting_beside_a_lagging_peer` and its control in `crates/consensus/tests/cluster/recovery.rs`, `stored_certificate_is_published_only_in_its_epoch`, and `an_old_disk_gets_the_newest_readable_certificate_of_its_store`. `old_disk_whose_store_is_down_waits_if_another_store_shows_later_blocks` runs real processes.
 
 **Cost.** With one lost disk and another validator's store down, a bare quorum starts up to 5 s later. An outdated disk reads a few more records of its store.
 

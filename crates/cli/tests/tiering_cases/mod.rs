@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use vatrena_node::operator::FindingCode;
 use vatrena_node::store::StoreConfig;
 
-use crate::harness::{Process, cluster::Cluster, wait_until};
+use crate::harness::{Process, Signal, cluster::Cluster, wait_until};
 use crate::{FIRST, configure_stores, initialize_stores, wait_for_finding};
 
 fn create_with_directories(validator_count: u16) -> Cluster {
@@ -103,4 +104,52 @@ fn a_nearly_full_index_volume_makes_the_node_refuse_payments() {
         format!("{}{}", output.stdout, output.stderr).contains("nearly full")
     });
     cluster.run_command("balance bob").assert_exit(0);
+}
+
+#[test]
+fn old_disk_whose_store_is_down_waits_if_another_store_shows_later_blocks() {
+    let mut cluster = create_with_directories(3);
+    let [unchecked, outdated, lagging] = [FIRST, "validator-1", "validator-2"];
+    for name in [unchecked, outdated] {
+        let mut copy = Command::new("cp");
+        copy.args(["-a", "data", "old"])
+            .current_dir(cluster.get_path(name));
+        assert!(copy.status().unwrap().success());
+        cluster.start_node(name);
+    }
+    cluster.wait_for_report(outdated, "a new block", |report| report.has_finalized);
+    cluster.send_payments(1);
+    let height = (cluster.wait_for_report(outdated, "its height", |_| true))
+        .finalized
+        .height;
+    cluster.wait_for_report(outdated, "a later sealed block", |report| {
+        report.store.as_ref().unwrap().sealed_height > height
+    });
+    for name in [unchecked, outdated] {
+        cluster.stop_node(name, Signal::KILL);
+        let directory = cluster.get_path(name);
+        fs::remove_dir_all(directory.join("data")).unwrap();
+        fs::rename(directory.join("old"), directory.join("data")).unwrap();
+    }
+    fs::remove_dir_all(cluster.get_path("store-validator-0")).unwrap();
+
+    cluster.start_node(outdated);
+    cluster.wait_for_report(outdated, "lost data", |report| {
+        report.get_finding(FindingCode::DataLost).is_some()
+    });
+    cluster.start_node(unchecked);
+    cluster.wait_for_report(unchecked, "a link", |report| {
+        let mut links = report.control.iter().flat_map(|control| &control.links);
+        links.any(|link| link.is_connected)
+    });
+    cluster.start_node(lagging);
+    wait_until("the lagging validator has started", || {
+        cluster.processes[lagging]
+            .read_output()
+            .contains("start-up finished")
+    });
+    // This exceeds `startup_timeout_ms`, after which the lagging validator's answer would suffice.
+    std::thread::sleep(Duration::from_secs(6));
+    let output = cluster.stop_node(unchecked, Signal::KILL);
+    assert!(!output.contains("start-up finished"), "{output}");
 }
