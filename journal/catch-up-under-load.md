@@ -71,3 +71,24 @@ The answers to urgent requests now measure that delay, also after their timeouts
 | That of the fourth row, and a floor of 25% instead of 10% for fetching | | 85 to 88%; 10 to 17 s |
 
 The request for an absent parent waits at most 300 ms longer, since a commit may need it. Without that bound, a bare quorum with two laggards held a batch after 1.05 s instead of 0.89; with it, the slow minority has 86 to 89%.
+
+## Old blocks beside a mixed attack
+
+With the changes above, a run of `main-byzantine` on 64 hosts still had correct validators that stayed 10 s behind. Fourteen Byzantine validators lagged, so no block counted as spread, and every request was urgent:
+declined after 40 ms, and hedged. One laggard had 55 to 79 MB/s declined, and received more duplicates than first copies of what it fetched.
+
+`crates/lanes/tests/mixed_attack.rs` has that workload with 32 validators. It showed the symptom only once reads took 25 to 50 ms, and hosts stalled. With reads of 50 ms, in MB/s:
+
+| A request for an old block that has not spread | Fetched | Duplicates | Declined |
+|---|---|---|---|
+| Is urgent | 8 | 3 | 19 |
+| Is not hedged | 15 | 0 | 14 |
+| Is not hedged, is paced like catch-up, and may wait 500 ms at its source | 19 | 0 | 11 |
+
+It still has the rank of an urgent request, and still counts as starvation. A second flag in the ticket lets it wait.
+
+The last row was too slow for the victims of withheld batches: behind two holders of 32, their backlog stayed at 760 MB. They must try improbable sources. So an attempt whose likelihood is below an eighth
+is still hedged, and charged at a discount. Their backlog then fell from 504 to 123 MB within 24 s.
+
+In the same run on hosts, about 20 validators counted as starving, and the share fell to 31%: 66 MB/s, for a ledger of 76. The formula took the larger of what a quorum's holders spread and what all holders serve.
+It now adds the further holders' part to the former, which gives 45% there, and the same as before with f starving. In virtual time, 4 holders of 24 validators kept their victims within 2.3 s for 48 s at 60%, and the new formula allows them 30%.

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_flow::{RateLimit, RateLimiter, RateMeter};
 use vatrena_types::{
     BatchHeader, BatchId, Digest, LaneEntry, MAX_BATCH_BYTES, PeerIndex, PublicKey,
     SignedBatchHeader, ValidatorIndex,
@@ -30,6 +30,8 @@ const MAX_BRANCH_COUNT: usize = 4;
 /// The stored bytes of a lane that no block orders. They stay on disk. The burst covers the branches
 /// that an honest owner abandons, and the rate is 1.4 GB a day.
 const ABANDONED_BYTES_LIMIT: RateLimit = RateLimit::per_second(16 << 10, LANE_QUOTA_BYTES as u64);
+
+const RATE_AVERAGING_TIME: Duration = Duration::from_secs(1);
 
 /// Returns what a batch counts toward a quota. The minimum bounds the number of batches.
 pub fn get_quota_charge(header: &BatchHeader) -> usize {
@@ -111,6 +113,9 @@ pub(crate) struct Lane<L> {
     /// While the owner has this voting key, no batch is held until a block with this timestamp is finalized.
     pub ban: Option<(PublicKey, u64)>,
     pub progress: LaneProgress,
+    /// Of its new batches, and of the copies that this node was asked to relay.
+    pub rate: RateMeter,
+    pub relayed_rate: RateMeter,
 }
 
 impl<L: Copy> Lane<L> {
@@ -130,6 +135,8 @@ impl<L: Copy> Lane<L> {
             fork_height: 0,
             ban: None,
             progress,
+            rate: RateMeter::new(RATE_AVERAGING_TIME),
+            relayed_rate: RateMeter::new(RATE_AVERAGING_TIME),
         }
     }
 

@@ -39,20 +39,28 @@ impl Ticket {
     pub const NONE: Self = Self(0);
     /// The ticket of an ordered batch that is sent to a subscriber.
     pub const SUBSCRIBED: Self = Self(u64::MAX);
-    /// The two highest bits of a ticket whose answers are to be sent at [`crate::Priority::Live`], with or
-    /// without credit. A source that ignores them still answers.
-    const LIVE_PREFIX: u64 = 1;
+    /// The bits of a request's serial number. A source that ignores the flags above them still answers.
+    const SERIAL_MASK: u64 = (1 << 61) - 1;
+    /// The answers are to be sent at [`crate::Priority::Live`], with or without credit.
+    const LIVE_FLAG: u64 = 1 << 62;
+    /// The request may wait as long as one that is not urgent.
+    const DEFERRABLE_FLAG: u64 = 1 << 61;
 
-    pub(crate) fn new(serial: u64, is_live: bool) -> Self {
-        Self(serial | (u64::from(is_live) * Self::LIVE_PREFIX) << 62)
+    pub(crate) fn new(serial: u64, is_live: bool, is_deferrable: bool) -> Self {
+        let live_flag = u64::from(is_live) * Self::LIVE_FLAG;
+        Self(serial | live_flag | (u64::from(is_deferrable) * Self::DEFERRABLE_FLAG))
     }
 
     pub(crate) fn get_serial(self) -> u64 {
-        self.0 & !(Self::LIVE_PREFIX << 62)
+        self.0 & Self::SERIAL_MASK
     }
 
     pub(crate) fn is_live(self) -> bool {
-        self.0 >> 62 == Self::LIVE_PREFIX
+        self != Self::SUBSCRIBED && self.0 & Self::LIVE_FLAG != 0
+    }
+
+    pub(crate) fn is_deferrable(self) -> bool {
+        self != Self::SUBSCRIBED && self.0 & Self::DEFERRABLE_FLAG != 0
     }
 }
 
@@ -95,7 +103,8 @@ pub enum Message {
     /// Asks for each range, tip first, so that every batch matches an already known digest.
     Fetch {
         ranges: Vec<(Ticket, BatchRange)>,
-        /// Whether the sender would rather ask another source than wait.
+        /// Whether few validators may have the batches. Unless a ticket says otherwise, the sender would
+        /// then rather ask another source than wait.
         is_urgent: bool,
     },
     /// One batch of a requested range.

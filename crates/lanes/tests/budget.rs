@@ -378,30 +378,14 @@ fn copies_that_byzantine_validators_request_first_do_not_stop_the_spread() {
     assert_bounds(scenario, 500, 1_800, 1.4);
 }
 
-/// The copies take all that the honest transfers leave, so what is sent is bounded only by the link.
+/// The bounds are those of the other attacks on a hot lane.
 #[test]
-fn copies_relayed_to_byzantine_validators_do_not_stall_a_hot_lane() {
-    let scenario = Scenario {
-        zipf_exponent: 1.2,
-        ..create_scenario(Behavior::Reflect)
-    };
-    assert_bounds(scenario, 900, 650, 1.8);
-}
-
-/// A known issue: no relay sees that the others have the same targets. The bounds are those of the
-/// other attacks on a hot lane.
-#[test]
-#[should_panic(expected = "the copies fill the honest uplinks")]
 fn copies_relayed_to_byzantine_validators_stay_within_the_budget() {
     let scenario = Scenario {
         zipf_exponent: 1.2,
         ..create_scenario(Behavior::Reflect)
     };
-    let outcome = run_scenario(scenario, 10_000);
-    assert!(
-        outcome.sent_ratio <= 1.6 && outcome.holding_delay <= Duration::from_millis(400),
-        "the copies fill the honest uplinks: {outcome:?}"
-    );
+    assert_bounds(scenario, 400, 650, 1.6);
 }
 
 /// A known issue: answers without credit may take half of the link.

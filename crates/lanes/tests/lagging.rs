@@ -139,6 +139,21 @@ fn measure_longest_lag(load: &mut Load, duration_s: u64) -> Duration {
     lags.max().unwrap()
 }
 
+/// The ledger is not slowed much for one validator, which may be lying.
+#[test]
+fn lag_of_a_single_victim_stops_growing() {
+    for (size, holder_count) in [(5, 2), (7, 3)] {
+        let mut load = create_withholding_load(size, holder_count);
+        let lags = [(); 10].map(|()| measure_longest_lag(&mut load, 6));
+        println!("{size} validators: {lags:?}");
+        let limit = Duration::from_secs(4);
+        assert!(
+            lags[5..].iter().all(|&lag| lag < limit),
+            "{size} validators: {lags:?}"
+        );
+    }
+}
+
 #[test]
 fn lag_behind_withheld_batches_stops_growing() {
     for (size, holder_count, final_limit_s) in
@@ -227,9 +242,7 @@ fn ledger_runs_at_the_rate_of_a_slow_minority() {
     );
 }
 
-/// A known issue: an owner cannot tell a false report of lag from a true one.
 #[test]
-#[should_panic(expected = "a false report lowered the ordered bytes")]
 fn one_false_report_of_lag_does_not_slow_the_ledger() {
     let [baseline_bytes, attack_bytes] = [Height::MAX, Height(0)].map(|reported_height| {
         let mut load = Load::with_link(7, 25e6, 0, |_, _| 10);

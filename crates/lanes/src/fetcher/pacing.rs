@@ -23,6 +23,7 @@ const SIZE_SMOOTHING: f64 = 0.125;
 /// The limit that a request is charged to, besides that of all requests.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pace {
+    /// For a recent block or an ancestor. A source answers or declines at once.
     Urgent,
     /// For an old block, at the priority of new batches.
     Live,

@@ -2,7 +2,7 @@
 
 use vatrena_types::{BatchId, PeerIndex};
 
-use super::{Environment, Fetcher, RELIABILITY_SMOOTHING, Request};
+use super::{Environment, Fetcher, Pace, RELIABILITY_SMOOTHING, Request};
 use crate::{budget::MAX_QUEUE_TIME, intake::Sender, need::Purpose};
 
 /// A source that has not claimed a batch is this much less likely to answer. A further source is
@@ -22,12 +22,17 @@ pub(super) struct Choice {
 impl Fetcher {
     /// Returns the likelihood that a further source of `request` must exceed.
     pub(super) fn get_min_likelihood(&self, request: &Request) -> f64 {
+        // A node that is far behind lacks the capacity for a second copy, unless the first is improbable.
+        let allows_hedge = |ticket| {
+            let attempt = &self.attempts[ticket];
+            attempt.pace == Pace::Urgent || attempt.likelihood < RELIABILITY_SMOOTHING
+        };
+        let is_awaited = request.need.is_awaited() && request.tickets.iter().all(allows_hedge);
         // Attempts double while sources that seemed reliable fail, so f of them cost log f timeouts.
-        let is_widened = request.need.is_awaited()
-            && request.tickets.len() + 1 < request.unexpected_failure_count;
+        let is_widened = is_awaited && request.tickets.len() + 1 < request.unexpected_failure_count;
         if request.tickets.is_empty() || is_widened {
             0.0
-        } else if request.need.is_awaited() {
+        } else if is_awaited {
             let likelihoods = request
                 .tickets
                 .iter()

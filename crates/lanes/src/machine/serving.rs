@@ -13,6 +13,10 @@ use crate::{
     uplink::{Class, Content, Transfer},
 };
 
+/// A busy uplink relays at most this many copies for each batch of a lane on average, or
+/// one for an eighth of the validators.
+const MIN_RELAYED_COPY_LIMIT: usize = 3;
+
 impl<L: Copy> Lanes<L> {
     /// Forwards a batch, once, before verifying it. The targets ban a relay only for this owner's
     /// unordered batches, so an owner that has an invalid batch relayed delays only its own lane.
@@ -34,7 +38,12 @@ impl<L: Copy> Lanes<L> {
         if targets.is_empty() || !self.lanes[id.lane].mark_relayed(&id) {
             return;
         }
-        let deadline = self.get_push_deadline(now, targets.len() * bytes.len());
+        let size_bytes = targets.len() * bytes.len();
+        let is_excessive = self.record_relay_request(now, id, size_bytes);
+        if is_excessive && self.uplink.is_busy(now) {
+            return self.traffic.add_bytes(Cause::Shed, size_bytes);
+        }
+        let deadline = self.get_push_deadline(now, size_bytes);
         for receiver in targets {
             let class = match self.get_standing(now, receiver) {
                 // A Byzantine target refuses no relay, so it could get each batch from all of them.
@@ -48,6 +57,16 @@ impl<L: Copy> Lanes<L> {
             let content = Content::Batch(Cause::Relayed, Some(routes.clone()), bytes.clone());
             self.queue_transfer(Transfer::new(receiver, content, class, deadline));
         }
+    }
+
+    /// Returns whether the owner of `id` has recently asked this relay for more copies than a correct one
+    /// needs, which is about two for each batch. Other relays may have been given the same targets.
+    fn record_relay_request(&mut self, now: Duration, id: BatchId, size_bytes: usize) -> bool {
+        let max_copy_count = (self.lanes.len() / 8).max(MIN_RELAYED_COPY_LIMIT) as f64;
+        let lane = &mut self.lanes[id.lane];
+        let relayed_rate = lane.relayed_rate.get_rate(now);
+        lane.relayed_rate.add_bytes(now, size_bytes);
+        relayed_rate > max_copy_count * lane.rate.get_rate(now)
     }
 
     /// Returns when the targets of queued copies of `size_bytes` in all fetch them.
@@ -78,7 +97,11 @@ impl<L: Copy> Lanes<L> {
         (ticket, range): (Ticket, BatchRange),
         is_urgent: bool,
     ) {
-        let deadline = now + get_queue_time(is_urgent, self.peers.get_round_trip(peer));
+        let deadline = now
+            + get_queue_time(
+                is_urgent && !ticket.is_deferrable(),
+                self.peers.get_round_trip(peer),
+            );
         let content = Content::Range(ticket, range);
         let class = self.select_first_class(range.tip, is_urgent);
         let transfer = Transfer::new(peer, content, class, deadline);

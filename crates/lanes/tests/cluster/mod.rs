@@ -22,6 +22,7 @@ use self::links::Links;
 
 pub const LINK_DELAY: Duration = Duration::from_millis(20);
 const TICK: Duration = Duration::from_millis(1);
+const STALL_PERIOD_MS: u128 = 500;
 /// The answer to a request for 256 headers.
 const HEADER_CHUNK_BYTES: usize = 129_000;
 
@@ -53,6 +54,10 @@ pub struct Cluster {
     pub muted_count: usize,
     /// The validators that request headers from all others without pause.
     pub header_requesters: Range<usize>,
+    /// From a request for a stored batch until its bytes are available.
+    pub read_delay: Duration,
+    /// For each of these validators, for how long of every [`STALL_PERIOD_MS`] it does not run.
+    pub stall_times_ms: BTreeMap<usize, u128>,
     /// The batches that have an invalid transaction.
     pub invalid_batches: BTreeSet<BatchId>,
     /// The addresses of the batches whose bodies are padding, which pass verification unread.
@@ -81,6 +86,8 @@ impl Cluster {
             network,
             links: Links::new(size),
             muted_count: 0,
+            read_delay: Duration::ZERO,
+            stall_times_ms: BTreeMap::new(),
             header_requesters: 0..0,
             false_height: None,
             invalid_batches: BTreeSet::new(),
@@ -251,9 +258,18 @@ impl Cluster {
     pub fn run_for_ms(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             for (index, input) in self.in_flight.remove(&self.now).unwrap_or_default() {
-                self.deliver_input(index, input);
+                match self.get_stall_time(index) {
+                    Duration::ZERO => self.deliver_input(index, input),
+                    time => {
+                        (self.in_flight.entry(self.now + time).or_default()).push((index, input))
+                    }
+                }
             }
-            (0..self.nodes.len() - self.muted_count).for_each(|index| self.step_node(index));
+            for index in 0..self.nodes.len() - self.muted_count {
+                if self.get_stall_time(index).is_zero() {
+                    self.step_node(index);
+                }
+            }
             for (arrival, receiver, input) in self.links.transmit_frames(self.now) {
                 self.in_flight
                     .entry(arrival)
@@ -265,6 +281,13 @@ impl Cluster {
                 self.send_false_heights();
             }
         }
+    }
+
+    /// Returns how much longer a validator does not run.
+    fn get_stall_time(&self, index: usize) -> Duration {
+        let phase_ms = (self.now.as_millis() + 137 * index as u128) % STALL_PERIOD_MS;
+        let stall_ms = self.stall_times_ms.get(&index).copied().unwrap_or(0);
+        TICK * stall_ms.saturating_sub(phase_ms) as u32
     }
 
     /// As the bulk plane does: it releases all admitted requests before any answer is charged, and
@@ -359,7 +382,13 @@ impl Cluster {
                     .location
                     .or(node.ordered.get(&(tip.lane, tip.height)).copied());
                 let bytes = location.map(|location| node.disk[location].clone());
-                self.deliver_input(index, Input::Read(request, bytes));
+                let input = Input::Read(request, bytes);
+                match self.read_delay {
+                    Duration::ZERO => self.deliver_input(index, input),
+                    delay => {
+                        (self.in_flight.entry(self.now + delay).or_default()).push((index, input))
+                    }
+                }
             }
             Action::OwnTip(tip) => node.own_tip = Some(tip),
             Action::Disseminated(_) => {}
