@@ -11,9 +11,9 @@ The figures are medians of the anonymous resident memory in MiB. The CPU times a
 
 | Setting | Minutes 2-4 | 8-10 | 14-16 | 22-24 | User and system seconds |
 |---|---|---|---|---|---|
-| The default: huge pages, which are returned only whole | 437 | 463 | 479 | 496 | 260 + 96 |
-| **Huge pages, returned in units of 64 KiB** | 416 | 422 | 428 | 418 | 263 + 97 |
-| No huge pages | 279 | 293 | 308 | 306 | 292 + 107 |
+| The default: huge pages, which are returned only whole | 437 | 463 | 479 | 494 | 260 + 96 |
+| **Huge pages, returned in units of 64 KiB** | 416 | 422 | 428 | 419 | 263 + 97 |
+| No huge pages | 279 | 293 | 308 | 309 | 292 + 107 |
 | No huge pages, and no delay of 4 s before a return | 138 | 140 | 149 | 151 | 268 + 135 |
 
 A second run had 4,000 payments a second, and two bursts of 40,000 for 15 s. Two validators had each of the first two settings.
@@ -30,7 +30,7 @@ largest burst so far, and each later one can touch a few more pages. The chance 
 
 ## Decision
 
-The program sets `arena_purge_min_size` to 64 KiB. That splits the huge pages of short-lived buffers: 75 MiB were left, against 421. The accounts and the state tree are never freed, so they should keep theirs, which were
+The program sets `arena_purge_min_size` to 64 KiB. That splits the huge pages of short-lived buffers: 74 MiB were left, against 420. The accounts and the state tree are never freed, so they should keep theirs, which were
 [the reason for huge pages](execution-pipeline.md#changes). The cost at the full rate was not measured.
 
 Returning memory at once saves another 270 MiB, but took 17 million page faults in 13 minutes instead of 0.6 million, and 40% more system time.
