@@ -49,7 +49,7 @@ Increments therefore go on while a snapshot is written, and the snapshot deletes
 Its work for the increments was not measured apart: it took 0.10 cores in all at 63,000 payments a second, and the writer 0.006. Release 0.6.0 ignores both kinds of file.
 
 **A soak** ran the node simulator and the process tests of lost files, state transfer, the scan, tiering, epochs and recovery with an increment every 3 transactions. It found no fault in the increments, but
-[two in the handling of absent records](bugs/bug-damaged-result-discards-snapshots.md).
+[one in the handling of absent records](bugs/bug-damaged-result-discards-snapshots.md).
 
 ## The id filters
 

@@ -6,11 +6,14 @@
 
 **Cause.** The scan of the store's tail skips a damaged record, so its height was absent, and no snapshot above an absent record was loaded.
 
-**Fix.** If that scan has skipped damage, a snapshot up to the highest stored record is loaded. The absent records below it count as damaged, since they were synced before it, and are fetched from peers.
+**Fix.** Before execution starts, the node fetches the skipped records below its snapshot from its peers. If it has no peer, or none supplies one for 10 s, it replays as before, which computes them again.
 
-The first attempt did not ask for damage. After the loss of `batches/gap` during a backfill, it would have counted records that the node never had as held. The node simulator failed on it with a panic, which was an older bug:
-the scan read an index entry that was erased only in memory as an intact record of no bytes. Both are fixed.
+Two attempts failed. Both resumed at the snapshot at once, and listed the absent records as damaged.
 
-**Test.** `restart_resumes_at_the_snapshot_above_a_corrupt_result_record`.
+- The first did not ask for evidence of damage. After the loss of `batches/gap` during a backfill, it counted records that the node never had as held. The node simulator failed on it with a panic, which was an older bug:
+  the scan read an index entry that was erased only in memory as an intact record of no bytes.
+- The second was committed, and a tester broke it. If every node had lost the same record, nothing computed it again. The rebuild of the id index waited for it, and execution for the index, so the ledger halted.
 
-**Cost.** A record that every node has lost in this way is no longer computed again by accident. Deleting `results/` does that.
+**Test.** `restart_resumes_at_the_snapshot_above_a_corrupt_result_record`, `result_record_that_is_corrupt_on_every_node_is_computed_again` and `a_record_whose_entry_is_erased_in_memory_fails_the_scan`.
+
+**Cost.** Such a start opens its API only after the fetch, or 10 s later. A record before the store's last checkpoint is still only fetched from peers, however long that takes.

@@ -8,7 +8,9 @@ use harness::cluster::Cluster;
 use harness::{PORTS_PER_NODE, Signal, reserve_ports, wait_until};
 use vatrena_node::control::Phase;
 use vatrena_node::operator::{FindingCode, StatusReport};
-use vatrena_storage::{BlockStore, LogCursor, LogGap, NodeDirectory, write_checksummed};
+use vatrena_storage::{
+    BlockStore, HeightStore, LogCursor, LogGap, NodeDirectory, write_checksummed,
+};
 use vatrena_types::Height;
 
 const WIPED: &str = "validator-0";
@@ -277,4 +279,52 @@ fn results_that_are_deleted_during_a_backfill_are_fetched_again() {
     });
     cluster.assert_serves_payments(WIPED);
     cluster.assert_passes_audit(WIPED);
+}
+
+/// Stops the node, and flips a bit in a result record below both of its snapshots. That record is after the last
+/// checkpoint of its store, so the next start skips it.
+fn corrupt_result_record(cluster: &mut Cluster, name: &str) {
+    cluster.stop_node(name, Signal::TERM);
+    let directory = NodeDirectory(cluster.get_path(name)).get_results_directory();
+    let record = HeightStore::open_read_only(&directory)
+        .unwrap()
+        .get_record(Height(2));
+    let record = record.unwrap().unwrap();
+    let path = directory.join("segments/0000000000.segment");
+    let mut contents = fs::read(&path).unwrap();
+    let offset = contents
+        .windows(record.len())
+        .position(|window| window == record);
+    contents[offset.unwrap() + record.len() / 2] ^= 1;
+    fs::write(path, contents).unwrap();
+}
+
+#[test]
+fn restart_resumes_at_the_snapshot_above_a_corrupt_result_record() {
+    let mut cluster = Cluster::create_stopped(3);
+    start_with_history(&mut cluster);
+    corrupt_result_record(&mut cluster, WIPED);
+    cluster.start_node(WIPED);
+    let mut read_output = || cluster.processes.get_mut(WIPED).unwrap().read_output();
+    wait_until("execution resumes", || {
+        read_output().contains("execution resumes")
+    });
+    let output = read_output();
+    assert!(
+        output.contains("skipping a corrupt region") && !output.contains("ignoring the snapshot"),
+        "{output}"
+    );
+    wait_for_execution(&cluster, WIPED);
+}
+
+#[test]
+fn result_record_that_is_corrupt_on_every_node_is_computed_again() {
+    let mut cluster = Cluster::create_stopped(3);
+    start_with_history(&mut cluster);
+    for name in cluster.list_validators() {
+        corrupt_result_record(&mut cluster, &name);
+    }
+    cluster.start_validators();
+    let pay = "pay --from alice --to member-0.EUR --amount 7 --reference NEW --timeout 100";
+    cluster.run_command(pay).assert_exit(0);
 }

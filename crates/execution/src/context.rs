@@ -24,8 +24,6 @@ pub struct ExecutionContext {
     pub snapshot_interval_blocks: u64,
     /// The memory for the filters of the payment ids.
     pub id_filter_bytes: u64,
-    /// The size at which a segment of results is sealed.
-    pub segment_bytes: u32,
     pub log: Arc<FinalizedLog>,
     pub finalized_height: WatchReader<FinalizedHeight>,
     pub is_finality_restored: WatchReader<IsFinalityRestored>,

@@ -56,7 +56,7 @@ use tokio::sync::watch;
 use vatrena_ledger::{Ledger, Workers};
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL, watch::ExecutedHeight};
 use vatrena_storage::{
-    NodeDirectory, ResultStore,
+    FinalizedLog, NodeDirectory, ResultStore,
     feed_index::FeedIndex,
     sequence_index::SequenceIndex,
     snapshot_store::{LoadedState, load_state},
@@ -110,14 +110,30 @@ struct Shared {
     certified_state_height: watch::Sender<Height>,
 }
 
+/// Opens the result store of a node whose `log` has a decided gap. A segment is sealed at `segment_bytes`.
+pub fn open_results(
+    directory: &NodeDirectory,
+    log: &FinalizedLog,
+    segment_bytes: u32,
+) -> Result<ResultStore> {
+    let results =
+        ResultStore::open_with_segment_bytes(&directory.get_results_directory(), segment_bytes)?;
+    let store = results.get_height_store();
+    store.set_base_height(log.get_gap().get_base_height());
+    store.attach_sealed_log(log.get_sealed_log());
+    Ok(results)
+}
+
 /// Loads the newest valid snapshot, or else the opening accounts, and its increments. Then starts the execution threads.
 pub fn start_threads(
     context: ExecutionContext,
+    results: ResultStore,
     queues: ExecutionQueues,
     assertions: AssertionQueue,
 ) -> Result<Settlements> {
     start_with_increments(
         context,
+        results,
         queues,
         assertions,
         increments::INTERVAL_TRANSACTIONS,
@@ -126,21 +142,13 @@ pub fn start_threads(
 
 fn start_with_increments(
     context: ExecutionContext,
+    results: ResultStore,
     queues: ExecutionQueues,
     assertions: AssertionQueue,
     increment_interval_transactions: u64,
 ) -> Result<Settlements> {
     let context = &Arc::new(context);
     let membership = context.membership.get_value();
-    let results = ResultStore::open_with_segment_bytes(
-        &context.directory.get_results_directory(),
-        context.segment_bytes,
-    )?;
-    let base_height = context.log.get_gap().get_base_height();
-    results.get_height_store().set_base_height(base_height);
-    results
-        .get_height_store()
-        .attach_sealed_log(context.log.get_sealed_log());
     let snapshot_directory = context.directory.get_snapshot_directory();
     let workers = create_workers();
     let LoadedState {
@@ -152,7 +160,7 @@ fn start_with_increments(
     } = load_state(
         &snapshot_directory,
         &membership.committee,
-        results.get_max_resume_height(),
+        results.get_stored_height(),
         &workers,
         || load_genesis_ledger(&membership.genesis, &context.directory, &workers),
     )?;

@@ -244,7 +244,6 @@ pub(crate) fn start_subsystems(
         supervisor: supervisor.clone(),
         directory: directory.clone(),
         membership: membership.clone(),
-        segment_bytes: config.segment_mib << 20,
         id_filter_bytes: config.id_filter_mib << 20,
         snapshot_interval_blocks: config.snapshot_interval_blocks,
         log: log.clone(),
@@ -335,9 +334,13 @@ pub(crate) fn start_subsystems(
         status.clone(),
     );
     let settlements = tiered_settlements.clone();
-    let start_execution = move || {
-        let settlements =
-            vatrena_execution::start_threads(execution_context, execution_queues, assertion_queue)?;
+    let start_execution = move |results| {
+        let settlements = vatrena_execution::start_threads(
+            execution_context,
+            results,
+            execution_queues,
+            assertion_queue,
+        )?;
         epochs.settlements.get_or_init(|| settlements.clone());
         tiered_settlements.get_or_init(|| settlements.clone());
         scan::start_threads(ScanContext {
@@ -362,6 +365,7 @@ pub(crate) fn start_subsystems(
             directory: directory.clone(),
             membership: membership.clone(),
             log: log.clone(),
+            segment_bytes: config.segment_mib << 20,
             bulk: to_bulk,
             status: status.clone(),
         },

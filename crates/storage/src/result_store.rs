@@ -1,6 +1,6 @@
 //! The outcomes and certificates of executed blocks.
 
-use std::{collections::VecDeque, path::Path, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -74,21 +74,19 @@ impl ResultStore {
         &self.store
     }
 
-    /// Returns the greatest height at which execution may resume. It computes the records above that again.
-    /// Only damage explains an absent record below it, since the node may never have had the others.
-    pub fn get_max_resume_height(&self) -> Height {
-        let highest_height = self.store.get_heights().get_highest_height();
-        match self.store.has_skipped_damage() {
-            true => self.get_stored_height().max(highest_height),
-            false => self.get_stored_height(),
+    /// Returns the heights up to `snapshot_height` whose records the opening has skipped as damaged. They were synced
+    /// before the snapshot, and execution resumes from it only if they are stored again.
+    pub fn list_skipped_heights(&self, snapshot_height: Height) -> Vec<RangeInclusive<Height>> {
+        if !self.store.has_skipped_damage() {
+            return Vec::new();
         }
+        let (heights, stored_height) = (self.store.get_heights(), self.get_stored_height());
+        let gaps = heights.iter_gaps(snapshot_height.min(heights.get_highest_height()));
+        gaps.filter(|gap| *gap.start() > stored_height).collect()
     }
 
-    /// Declares the blocks up to the snapshot at `height` certified. Their records were synced before it, so an
-    /// absent one above the base height is damaged.
+    /// Declares the blocks up to the snapshot at `height` certified.
     pub fn resume_after(&self, height: Height) {
-        let base_height = self.store.get_base_height().unwrap_or_default();
-        self.store.list_lost_as_damaged(base_height + 1..=height);
         self.certified_height.send_replace(height);
     }
 

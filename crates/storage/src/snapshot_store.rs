@@ -84,6 +84,12 @@ pub(crate) fn read_current_height(directory: &DiskPath) -> Height {
     read_height(&directory.join(CURRENT_FILE)).unwrap_or_default()
 }
 
+/// Returns the height of the newest snapshot or increment, or 0. It verifies nothing.
+pub fn read_newest_height(directory: impl Into<DiskPath>) -> Height {
+    let directory = &directory.into();
+    read_current_height(directory).max(increments::read_last_height(directory))
+}
+
 fn read_height(path: &DiskPath) -> Option<Height> {
     let file = path.open_file(OpenMode::Read).ok()?;
     let mut prefix = vec![

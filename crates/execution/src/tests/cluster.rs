@@ -265,7 +265,6 @@ impl Cluster {
                     role,
                 }),
                 id_filter_bytes: 1 << 20,
-                segment_bytes: vatrena_storage::DEFAULT_SEGMENT_BYTES,
                 snapshot_interval_blocks: self.snapshot_interval_blocks,
                 log: Arc::new(self.write_log(index)),
                 finalized_height: finalized_height_reader,
@@ -279,6 +278,12 @@ impl Cluster {
                     ..ExecutionMetrics::default()
                 },
             };
+            let results = crate::open_results(
+                &context.directory,
+                &context.log,
+                vatrena_storage::DEFAULT_SEGMENT_BYTES,
+            )
+            .unwrap();
             let (input_sender, input) = supervisor.create_queue("execution", QUEUE_BYTES);
             let (control, control_receiver) = supervisor.create_queue("control", QUEUE_BYTES);
             let (bulk, bulk_receiver) = supervisor.create_queue("bulk", QUEUE_BYTES);
@@ -294,6 +299,7 @@ impl Cluster {
             self.nodes[index] = Some(TestNode {
                 settlements: crate::start_with_increments(
                     context,
+                    results,
                     queues,
                     AssertionQueue { sender, receiver },
                     self.increment_interval_transactions,

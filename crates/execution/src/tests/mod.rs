@@ -20,7 +20,6 @@ use vatrena_replica::certification::messages::{
 use vatrena_replica::routing::{BulkInput, ChainInput, PeerEvent};
 use vatrena_replica::state_transfer::message::{Message, RecordAnswer, Request};
 use vatrena_replica::{Peer, state_transfer::RecordFetcher};
-use vatrena_storage::DirectReader;
 use vatrena_types::{
     AccountProof, Digest, Height, Operation, Outcome, PeerIndex, ResultHeader, Signature,
     Transaction, TransactionBody,
@@ -381,34 +380,6 @@ fn restart_resumes_at_the_snapshot_and_needs_no_peer() {
         expected_count as u64
     );
     assert_matches_model(&mut cluster, 0);
-}
-
-/// The record is after the last checkpoint of the result store, so the scan of its tail skips it.
-#[test]
-fn restart_resumes_at_the_snapshot_above_a_corrupt_result_record() {
-    let mut cluster = create_stopped_cluster();
-    corrupt_segment(
-        &cluster.get_directory(0).get_results_directory(),
-        &cluster.blocks[4].0.header.get_hash().0,
-    );
-    cluster.start_nodes(0..3);
-    let [height, intact_height] =
-        [0, 1].map(|index| cluster.get_node(index).settlements.shared.resumed_height);
-    let store = cluster
-        .get_node(0)
-        .settlements
-        .get_stores()
-        .0
-        .get_height_store();
-    let is_intact = store.verify_record(&mut DirectReader::new(drop), Height(5));
-    assert!(!is_intact, "the scan does not have the record fetched");
-    cluster.run_until_complete();
-    cluster.stop_nodes().unwrap();
-    assert_eq!(intact_height, 40);
-    assert_eq!(
-        height, 40,
-        "a corrupt result record discarded the snapshots"
-    );
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod server;
 
 use std::{
     collections::BTreeSet,
+    ops::RangeInclusive,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -17,7 +18,7 @@ use std::{
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use vatrena_consensus::WalRecord;
-use vatrena_execution::{Settlements, StoredLog, StoredRecords};
+use vatrena_execution::{Settlements, StoredLog, StoredRecords, open_results};
 use vatrena_ledger::StateChunk;
 use vatrena_replica::{
     Membership,
@@ -30,8 +31,8 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
 use vatrena_storage::{
-    FinalizedLog, LogCursor, LogGap, NodeDirectory, SnapshotEncoder, Wal,
-    snapshot_store::write_snapshot,
+    FinalizedLog, LogCursor, LogGap, NodeDirectory, ResultStore, SnapshotEncoder, Wal,
+    snapshot_store::{read_newest_height, write_snapshot},
 };
 use vatrena_types::{FinalizedBlock, Height, PeerIndex};
 
@@ -42,6 +43,8 @@ use crate::{chain::StoredHeaders, fork::record_fork, status::Status};
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The ranges of corrupt records that are requested at a time.
 const MAX_REPAIR_COUNT: usize = 32;
+/// If no peer supplies a damaged result record for this long, the node computes it again by a replay.
+const SKIPPED_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_QUEUE_BYTES: usize = 1 << 20;
 
 /// The progress of a download. It exists until the node executes.
@@ -59,11 +62,22 @@ pub(crate) struct TransferContext {
     pub directory: NodeDirectory,
     pub membership: SharedWatch<Membership>,
     pub log: Arc<FinalizedLog>,
+    /// The size at which a segment of results is sealed.
+    pub segment_bytes: u32,
     pub bulk: QueueSender<BulkInput>,
     pub status: Arc<Status>,
 }
 
 impl TransferContext {
+    fn open_results(&self) -> Result<ResultStore> {
+        open_results(&self.directory, &self.log, self.segment_bytes)
+    }
+
+    /// Returns the heights of the damaged result records that would make the start discard its snapshot.
+    fn list_skipped_heights(&self, results: &ResultStore) -> Vec<RangeInclusive<Height>> {
+        results.list_skipped_heights(read_newest_height(&self.directory.get_snapshot_directory()))
+    }
+
     fn push_bulk(&self, input: BulkInput) {
         let heap_bytes = input.get_heap_bytes();
         self.bulk.push_or_drop(input, heap_bytes);
@@ -93,11 +107,11 @@ pub(crate) fn is_first_start(directory: &NodeDirectory) -> Result<bool> {
 }
 
 /// Calls `start_execution` once the snapshot directory has the state from which execution starts. Unless
-/// the data directory was empty, that is before this function returns.
+/// the data directory was empty, or that state needs a damaged result record, that is before this function returns.
 pub(crate) fn start_threads(
     context: TransferContext,
     inputs: QueueReceiver<PeerEvent>,
-    start_execution: impl FnOnce() -> Result<Settlements> + Send + 'static,
+    start_execution: impl FnOnce(ResultStore) -> Result<Settlements> + Send + 'static,
 ) -> Result<()> {
     let (supervisor, context) = (context.supervisor.clone(), Arc::new(context));
     let settlements = Arc::new(OnceLock::new());
@@ -129,19 +143,29 @@ pub(crate) fn start_threads(
         server,
         origin: Instant::now(),
     };
-    if !is_undecided {
-        let started = start_execution()?;
+    let mut results = (!is_undecided)
+        .then(|| thread.context.open_results())
+        .transpose()?;
+    let has_sources = peers.iter().any(|peer| peer.is_source);
+    if let Some(results) = results
+        .take_if(|results| !has_sources || thread.context.list_skipped_heights(results).is_empty())
+    {
+        let started = start_execution(results)?;
         return supervisor.spawn_thread("transfer", move |_| {
             thread.fetch_missing_data(settlements.get_or_init(|| started))
         });
     }
     *thread.context.status.transfer.lock() = Some(TransferReport::default());
     supervisor.spawn_thread("transfer", move |supervisor| {
-        thread.download_state()?;
+        match &results {
+            Some(results) => thread.fetch_skipped_records(results)?,
+            None => thread.download_state()?,
+        }
         if supervisor.is_stopping() {
             return Ok(());
         }
-        let started = start_execution()?;
+        let results = results.map_or_else(|| thread.context.open_results(), Ok)?;
+        let started = start_execution(results)?;
         *thread.context.status.transfer.lock() = None;
         thread.fetch_missing_data(settlements.get_or_init(|| started))
     })
@@ -239,6 +263,45 @@ impl TransferThread {
             report_progress(height, download.count_accounts());
         }
         Ok(())
+    }
+
+    /// Returns when the snapshot is usable, after [`SKIPPED_RECORD_TIMEOUT`] without progress, or when the node stops.
+    fn fetch_skipped_records(&mut self, results: &ResultStore) -> Result<()> {
+        let context = self.context.clone();
+        let mut ranges = context.list_skipped_heights(results);
+        tracing::warn!(
+            ?ranges,
+            "fetching damaged result records below the snapshot"
+        );
+        let mut progress_at = self.origin.elapsed();
+        while !ranges.is_empty() && !context.supervisor.is_stopping() {
+            if let Some(event) = self.receive_event(POLL_INTERVAL) {
+                self.records.handle_input(self.origin.elapsed(), &event);
+            }
+            let now = self.origin.elapsed();
+            if now > progress_at + SKIPPED_RECORD_TIMEOUT {
+                tracing::warn!(
+                    ?ranges,
+                    "no peer has supplied these result records, so a replay computes them again"
+                );
+                break;
+            }
+            let first_ranges = ranges.iter().take(MAX_REPAIR_COUNT).cloned();
+            for input in self.records.poll_requests(now, first_ranges, |_| false) {
+                context.push_bulk(input);
+            }
+            if (self.records).store_answer(
+                now,
+                &mut StoredRecords(results),
+                &StoredLog(&context.log),
+            )? {
+                let remaining_ranges = context.list_skipped_heights(results);
+                if remaining_ranges != ranges {
+                    (ranges, progress_at) = (remaining_ranges, now);
+                }
+            }
+        }
+        Ok(results.sync_records()?)
     }
 
     fn fetch_missing_data(&mut self, settlements: &Settlements) -> Result<()> {

@@ -28,15 +28,10 @@ impl HeightStore {
             (has_damaged_region || numbers.any(|&number| state.get_copy(number).is_some()))
                 .then_some(state.complete_height)
         });
-        self.list_lost_as_damaged(Height(1)..=complete_height.unwrap_or_default());
-    }
-
-    /// Makes the absent values among `heights`, which were all synced, count as damaged.
-    pub fn list_lost_as_damaged(&self, heights: RangeInclusive<Height>) {
-        let stored_heights = self.get_heights();
-        let gaps = stored_heights.iter_gaps(*heights.end());
-        for height in
-            gaps.flat_map(|gap| Height::iter_range(*gap.start().max(heights.start())..=*gap.end()))
+        let heights = self.get_heights();
+        for height in heights
+            .iter_gaps(complete_height.unwrap_or_default())
+            .flat_map(Height::iter_range)
         {
             self.index.erase_entry(0, height.0);
             self.heights.lock().insert_height(height);
@@ -150,5 +145,20 @@ impl HeightStore {
             Some(()) => self.sync_log(0).and(search_result),
             None => search_result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DirectReader;
+
+    #[test]
+    fn a_record_whose_entry_is_erased_in_memory_fails_the_scan() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = HeightStore::open(directory.path()).unwrap();
+        store.put_record(Height(1), b"value").unwrap();
+        store.index.erase_entry(0, 1);
+        assert!(!store.verify_record(&mut DirectReader::new(drop), Height(1)));
     }
 }

@@ -168,6 +168,10 @@ fn list_files(directory: &DiskPath) -> Vec<IncrementFile> {
     files
 }
 
+pub(super) fn read_last_height(directory: &DiskPath) -> Height {
+    (list_files(directory).last()).map_or(Height(0), |file| file.last_height)
+}
+
 /// Returns the size of all increments.
 pub fn measure_increment_bytes(directory: &DiskPath) -> u64 {
     let files = list_files(directory).into_iter();
