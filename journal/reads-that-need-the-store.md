@@ -28,8 +28,11 @@ A read that the store's cache answers is not repeated.
 | `chain-server`, `result-server`, `transfer-server`, `witness`, `batch-reader` | Each has a second thread, `store-*` |
 | The eight reads of the lanes' spare share, which followers use | Evicted batches have eight of their own |
 | `chain`, when it compares a response with evicted headers | `store-compare` reads them first. A peer's single header at an evicted height is ignored |
+| The entry into an epoch | It reads no earlier boundary. The first version [missed this](bugs/bug-slow-store-stalls-committee-change.md) |
 
-Still waiting, on purpose:
+Still waiting:
 
 - Execution and `chain`, for the few evicted blocks from which a restored node continues. They cannot proceed without them.
 - A resent payment whose first copy is evicted. Until its answer, it counts toward its member's share of the admission windows.
+- The bulk thread, when a peer shows a certified change that conflicts with an own one whose boundary is evicted. That is a fork.
+- `batch-repair` and `transfer`, while they repair a sealed segment. That can delay the repair of a damaged local record.

@@ -69,9 +69,9 @@ impl EpochSwitch {
             return Ok(());
         }
         let (previous, blocks) = (self.membership.get_value(), self.log.get_block_store());
-        let committee = later.build_committee();
+        let (committee, own_epoch) = (later.build_committee(), stored_genesis.get_epoch());
         ensure_no_fork(&self.directory)?;
-        check_boundary_blocks(&self.directory, blocks, &committee)?;
+        check_boundary_blocks(&self.directory, blocks, &committee, own_epoch)?;
         store_changes(&self.directory, &later)?;
         stored_genesis.clone_from(&later);
         check_protocol(&self.config, &later)?;
@@ -88,7 +88,7 @@ impl EpochSwitch {
         self.log.enter_epoch(&previous.committee, &committee);
         self.membership.set_value(membership);
         // Only now, since a reader of the epoch's first block needs its rules.
-        store_boundary_blocks(blocks, &committee)?;
+        store_boundary_blocks(blocks, &committee, own_epoch)?;
         // This wakes the bulk thread, which wakes the control thread.
         self.bulk.push_or_drop(BulkInput::BlocksStored, 0);
         Ok(())

@@ -145,14 +145,21 @@ pub(crate) fn ensure_changes_recorded(directory: &NodeDirectory, genesis: &Genes
     Ok(())
 }
 
-/// Records a fork, and fails, if a change of `committee` contradicts the node's chain.
+/// A running node passes the epoch that it is in as `known_epoch`, since only the object store may have the earlier
+/// boundaries. A start passes 0, before it attaches that store.
+fn iter_later_epochs(committee: &Committee, known_epoch: u64) -> impl Iterator<Item = &Committee> {
+    (committee.iter_epochs()).take_while(move |epoch| epoch.get_epoch() > known_epoch)
+}
+
+/// Records a fork, and fails, if a change of `committee` after `known_epoch` contradicts the node's chain.
 pub(crate) fn check_boundary_blocks(
     directory: &NodeDirectory,
     store: &BlockStore,
     committee: &Committee,
+    known_epoch: u64,
 ) -> Result<()> {
     let headers = StoredHeaders(store.clone());
-    let conflicts = (committee.iter_epochs())
+    let conflicts = iter_later_epochs(committee, known_epoch)
         .filter_map(|epoch| find_change_conflict(epoch, |height| headers.get_block(height)));
     match conflicts.last() {
         Some(evidence) => Err(record_fork(directory, committee, *evidence)),
@@ -180,9 +187,14 @@ pub(crate) fn check_stored_lane_count(store: &BlockStore, committee: &Committee)
     Ok(())
 }
 
-/// Stores the two blocks around each boundary. A change proves them, and a commit certificate may not.
-pub(crate) fn store_boundary_blocks(store: &BlockStore, committee: &Committee) -> Result<()> {
-    (committee.iter_epochs()).try_for_each(|epoch| store_last_boundary(store, epoch))
+/// Stores the two blocks around each boundary after `known_epoch`. A change proves them, and a commit certificate may not.
+pub(crate) fn store_boundary_blocks(
+    store: &BlockStore,
+    committee: &Committee,
+    known_epoch: u64,
+) -> Result<()> {
+    iter_later_epochs(committee, known_epoch)
+        .try_for_each(|epoch| store_last_boundary(store, epoch))
 }
 
 /// Stores the boundary block that precedes the epoch of `committee`, and the epoch's first block.
@@ -203,4 +215,40 @@ pub(crate) fn store_last_boundary(store: &BlockStore, committee: &Committee) -> 
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use vatrena_testkit::{MemoryStore, create_restored_log};
+    use vatrena_types::{ChangeAction, ParameterName, testing::TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn a_new_epoch_needs_no_evicted_boundary() {
+        let (mut network, store) = (TestNetwork::new(1), Arc::<MemoryStore>::default());
+        let (log, _) = create_restored_log(&network, &store);
+        for height in [1, 10] {
+            let action = ChangeAction::SetParameter {
+                name: ParameterName::BlockIntervalMs,
+                value: 60 + height,
+            };
+            network.apply_change(vec![action], Height(height), height);
+        }
+        let temporary = tempfile::tempdir().unwrap();
+        let (directory, blocks) = (
+            NodeDirectory(temporary.path().into()),
+            log.get_block_store(),
+        );
+        store.call_count.store(0, Relaxed);
+        check_boundary_blocks(&directory, blocks, &network.committee, 1).unwrap();
+        store_boundary_blocks(blocks, &network.committee, 1).unwrap();
+        assert_eq!(store.call_count.load(Relaxed), 0);
+        assert!(blocks.get_block(Height(11)).unwrap().is_some());
+        // The evicted block 1 is not the first boundary, which only the store shows.
+        check_boundary_blocks(&directory, blocks, &network.committee, 0).unwrap_err();
+        assert!(store.call_count.load(Relaxed) > 0);
+    }
 }

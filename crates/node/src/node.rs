@@ -179,13 +179,13 @@ fn open_stores(
     // The block store's lock keeps a second process from writing the file.
     bind_data_directory(directory, committee.get_chain_id())?;
     if committee.get_epoch() > 0 {
-        check_boundary_blocks(directory, &blocks, committee)?;
+        check_boundary_blocks(directory, &blocks, committee, 0)?;
         // The genesis file may have later changes, and an audit does not read that file.
         store_changes(directory, &membership.genesis)?;
         if membership.role.is_validator() {
             ensure_changes_recorded(directory, &membership.genesis)?;
         }
-        store_boundary_blocks(&blocks, committee)?;
+        store_boundary_blocks(&blocks, committee, 0)?;
     }
     check_stored_lane_count(&blocks, committee)?;
     let batches_directory = directory.get_batches_directory();
