@@ -109,7 +109,7 @@ fn check_witness_queue(payloads: &[&[u8]]) {
             height,
         );
     }
-    while let Some((_, query)) = queue.pop_query(Duration::ZERO) {
+    while let Some((_, Request { query, .. })) = queue.pop_query(Duration::ZERO) {
         let (Query::Check(Assertion { height, .. }) | Query::Block { height, .. }) = query;
         assert!(height <= progress.certified_height);
     }
