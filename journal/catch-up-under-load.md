@@ -92,3 +92,14 @@ is still hedged, and charged at a discount. Their backlog then fell from 504 to 
 
 In the same run on hosts, about 20 validators counted as starving, and the share fell to 31%: 66 MB/s, for a ledger of 76. The formula took the larger of what a quorum's holders spread and what all holders serve.
 It now adds the further holders' part to the former, which gives 45% there, and the same as before with f starving. In virtual time, 4 holders of 24 validators kept their victims within 2.3 s for 48 s at 60%, and the new formula allows them 30%.
+
+## What stays
+
+| Expected failure | Attempt or argument |
+|---|---|
+| `validators_that_request_everything_do_not_fill_the_uplinks`, `a_validator_that_requests_without_pause_gets_a_small_share_of_the_uplink` | A source cannot tell such a validator from a laggard, and the runs on hosts asked for more for laggards, not less. The sum was 1.78 times the ledger with and without the reserve, against a bound of 1.75: the link is full either way. These answers have the lowest rank |
+| `withheld_batches_arrive_about_when_they_are_finalized` | None of the changes above moved its 120 ms. A victim first learns a withheld digest from the leader's poll, which the lanes do not see. Passing that on would let any owner cause requests for batches that do not exist. Not built |
+| `near_validators_that_withhold_and_do_not_relay_do_not_delay_a_hot_lane` | Still 230 ms against 150. A relay that offers capacity is known to drop copies only once it has. Not attempted |
+| The worst second of `load_beyond_the_links_keeps_goodput_and_is_over_within_seconds` | Its bound of 80% holds in 8 of 12 seeds, and held in 4 to 6. The mean is now at least 90% in all, but full batches commit in bursts. Without any window, five seeds missed the bound on settlement |
+
+With 5 validators and two down, commits still pause for 2 s while a survivor fetches 12 s of history on a full link. Admission does that, once nothing has settled for about 5 s.

@@ -9,9 +9,11 @@
 **Fix.** The owner applies the holders' rule to its own lane, as if it had a fifth less free space. It then refuses payments, except the exempt ones, and the refusal and the finding `api_refusing` name `vatrena archive`.
 It still accepts them when it is [its lane's turn](bug-restart-and-down-validator-stop-all-lanes.md), or else owners that count differently could all refuse.
 
-**Remains.** An owner knows only its own disk, and the usage since its start. If the holders' disks are much fuller, or they have counted more, its lane stops before it refuses. So can the last payments of a turn wait for the next.
-Clients then fail over, and `payments_not_ordered` names `vatrena archive`. Holders would have to report a lane's room, which changes the wire format. `restarted_owner_refuses_payments_while_its_lane_still_has_room` is expected to fail.
+**Second fix.** An owner knew only its own disk, and the usage since its start. If the holders' disks were much fuller, or they had counted more, its lane stopped before it refused.
+Each holder now applies the owner's margin too, and sends `DiskShareExhausted` with its statuses. An owner also refuses while the responsive validators without that report are no quorum, so f false reports cannot make it refuse.
 
-**Tests.** `owner_refuses_payments_before_the_holders_stop_its_lane` in `crates/cli/tests/monitoring/disk_shares.rs` failed without the fix; `owner_refuses_payments_while_its_lane_still_has_room` in `crates/lanes/src/disk_share.rs` checks the margin.
+**Remains.** The last payments of a turn can wait for the next. A holder of version 0.6.0 sends no report, and a Byzantine one may hide that it will not attest.
+
+**Tests.** `owner_refuses_payments_before_the_holders_stop_its_lane` in `crates/cli/tests/monitoring/disk_shares.rs` failed without the fix; `owner_refuses_payments_while_its_lane_still_has_room` in `crates/lanes/src/disk_share.rs` checks the margin. `owner_refuses_payments_before_fuller_holders_stop_its_lane` in `crates/lanes/tests/attacks.rs` failed without the reports. It replaces an expected failure that had no messages.
 
 **Cost.** An honest lane takes 55% of the usable space at once, instead of 60%.

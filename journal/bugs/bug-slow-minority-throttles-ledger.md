@@ -20,3 +20,6 @@ so a fifth of its link carries duplicates. `ledger_runs_at_the_rate_of_a_slow_mi
 | That, and no timeout for 4 s | 19 to 20 |
 
 Neither was kept: Byzantine validators can fill an ingress, and would then multiply the time to fetch a withheld batch.
+
+**Later.** The timers now include [the measured delay in the send queues](../catch-up-under-load.md#duplicates-on-a-full-link), which a Byzantine minority cannot raise. In the test's interval, that raised the share from 76% to between 84 and 88%, so it still fails.
+The remaining duplicates are answers without credit, which wait behind the pushes for longer than the median. Live priority for them gave 67 to 91% with six link delays, and lags of up to 41 s.

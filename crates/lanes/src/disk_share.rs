@@ -213,24 +213,6 @@ mod tests {
         }
     }
 
-    /// Open bug: see `journal/bugs/bug-hot-lane-stops-with-free-disk.md`.
-    #[test]
-    #[should_panic(expected = "the owner accepts payments that no holder stores")]
-    fn restarted_owner_refuses_payments_while_its_lane_still_has_room() {
-        let [mut owner, mut holder] = [Disk::new(), Disk::new()];
-        while owner.shares.has_room_for_payments(HOT_LANE, 0) {
-            assert!(
-                holder.try_store_mib(HOT_LANE, Duration::ZERO),
-                "the owner accepts payments that no holder stores, at {} MiB",
-                holder.log_mib
-            );
-            assert!(owner.try_store_mib(HOT_LANE, Duration::ZERO));
-            if owner.log_mib == 400 {
-                owner.shares = Disk::new().shares;
-            }
-        }
-    }
-
     #[test]
     fn a_hot_lane_continues_while_the_log_is_evicted() {
         let mut disk = Disk::new();

@@ -124,6 +124,9 @@ pub enum Message {
     Status(Status),
     /// From a follower, repeatedly: asks for the batches of each block that the receiver assembles from now on.
     Subscription,
+    /// Accompanies each status while the sender's disk has little room left for the receiver's lane. A node of
+    /// transport version 1 ignores it.
+    DiskShareExhausted,
 }
 
 impl Message {
@@ -175,7 +178,11 @@ impl Message {
                 status.refused_lanes.len(),
             ],
             Self::Declined { holders, .. } => [holders.len(), 0, 0, 0],
-            Self::Batch { .. } | Self::Fetched { .. } | Self::Tip(_) | Self::Subscription => [0; 4],
+            Self::Batch { .. }
+            | Self::Fetched { .. }
+            | Self::Tip(_)
+            | Self::Subscription
+            | Self::DiskShareExhausted => [0; 4],
         }
     }
 }

@@ -34,6 +34,8 @@ struct Peer {
     spare_bytes_per_second: u64,
     fetched_lanes: ValidatorSet,
     refused_lanes: ValidatorSet,
+    /// Until when its disk counts as having no room for the own lane.
+    exhausted_until: Duration,
     /// Its announcements, oldest first.
     received_ids: VecDeque<ShortId>,
     /// When it gets the next status; `None` while it is disconnected.
@@ -135,6 +137,14 @@ impl Statuses {
 
     pub fn refuses_lane(&self, peer: PeerIndex, lane: ValidatorIndex) -> bool {
         self.peers[peer].refused_lanes.contains(lane)
+    }
+
+    pub fn record_exhausted_share(&mut self, now: Duration, peer: PeerIndex) {
+        self.peers[peer].exhausted_until = now + SILENCE_TIMEOUT;
+    }
+
+    pub fn is_share_exhausted(&self, now: Duration, peer: PeerIndex) -> bool {
+        now < self.peers[peer].exhausted_until
     }
 
     pub fn schedule_status(&mut self, now: Duration, peer: PeerIndex) {

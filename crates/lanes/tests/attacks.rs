@@ -259,6 +259,47 @@ fn a_restart_does_not_give_the_reserve_to_one_lane() {
     assert_disk_reserve(200 << 20, 13);
 }
 
+/// Lane 0 appends batches of 1 MiB until its owner, whose own disk is unlimited, refuses payments. The disks of
+/// `full_holders` have 20 MiB. Returns the number of batches, at most 30.
+fn count_accepted_batches(full_holders: std::ops::Range<usize>) -> u64 {
+    let (mut cluster, mut tip) = (Cluster::new(3), None);
+    for batch_count in 0..30_u64 {
+        for holder in full_holders.clone() {
+            let space = vatrena_lanes::DiskSpace {
+                local_log_bytes: Some(batch_count << 20),
+                free_bytes: 20_u64.saturating_sub(batch_count) << 20,
+                min_free_bytes: 0,
+            };
+            cluster.deliver_input(holder, Input::DiskSpace(space));
+        }
+        cluster.run_for_ms(300);
+        if cluster.nodes[0].machine.is_disk_share_exhausted() {
+            return batch_count;
+        }
+        let (signed_header, bytes) = cluster.create_padded_batch(0, tip, MIB);
+        let id = signed_header.header.compute_id();
+        cluster.deliver_input(0, Input::OwnBatch(signed_header, bytes.clone()));
+        cluster.store_batch(0, id, bytes);
+        cluster.run_for_ms(100);
+        assert!(
+            cluster.count_holders(id) >= 2,
+            "the owner accepts payments that no holder stores, at {batch_count} MiB"
+        );
+        cluster.finalize_tips(&[id]);
+        tip = Some(id);
+    }
+    30
+}
+
+/// An owner counts less than its holders after its restart, or if its disk is emptier.
+#[test]
+fn owner_refuses_payments_before_fuller_holders_stop_its_lane() {
+    let batch_count = count_accepted_batches(1..3);
+    assert!((10..=12).contains(&batch_count), "{batch_count} batches");
+    // So a Byzantine minority cannot make it refuse.
+    assert_eq!(count_accepted_batches(1..2), 30);
+}
+
 #[test]
 fn all_owners_together_get_a_bounded_share_of_a_relay() {
     let mut cluster = Cluster::new(64);

@@ -173,9 +173,8 @@ fn lanes_settle_under_a_byzantine_leader_after_forced_view_changes() {
     assert_seeds_pass(seeds, &[Mark::ViewChanged], build_forced_view_changes);
 }
 
-/// A known issue: the validator misses about 2,000 small blocks, and fetches many of them more than once.
+/// The validator misses about 2,000 small blocks, each with a batch of one payment.
 #[test]
-#[should_panic(expected = "catch-up took")]
 fn suspended_validator_catches_up_within_the_recovery_timeout_on_narrow_links() {
     for seed in 0..SEED_COUNT {
         let report = run_passing_scenario(&Scenario {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use vatrena_flow::{RateLimit, RateLimiter, RateMeter};
+use vatrena_flow::{RateLimit, RateLimiter, RateMeter, get_min_answer_bytes};
 use vatrena_types::ValidatorIndex;
 
 use crate::{PacedRates, budget::LEDGER_AVERAGING_TIME, traffic::FetchLimit};
@@ -14,7 +14,7 @@ use crate::{PacedRates, budget::LEDGER_AVERAGING_TIME, traffic::FetchLimit};
 const MIN_FETCH_SHARE: f64 = 0.1;
 /// A validator that is behind receives up to this multiple of the ledger's rate at live priority.
 const LIVE_LEDGER_FACTOR: f64 = 2.0;
-const LONG_AVERAGING_TIME: Duration = Duration::from_secs(30);
+const PEAK_DECAY_TIME: Duration = Duration::from_secs(30);
 const REQUEST_BURST: Duration = Duration::from_millis(100);
 const INITIAL_BATCH_BYTES: f64 = 65_536.0;
 /// The weight of the latest batch in a lane's mean size.
@@ -33,10 +33,13 @@ pub(crate) enum Pace {
 #[derive(Debug)]
 pub(crate) struct Pacer {
     pub rates: PacedRates,
+    /// What a requested batch counts at least, as it does at its source.
+    pub min_batch_bytes: u64,
     live_rate: RateMeter,
     /// Estimated from the finalized headers, so it does not fall when pushes are lost.
-    /// The second meter outlasts a stall, which may be waiting for this node.
-    ordered_rates: [RateMeter; 2],
+    ordered_rate: RateMeter,
+    /// Its decaying maximum, which outlasts a stall that waits for this node.
+    peak_ordered_rate: RateMeter,
     /// Charged with an estimate while a range is outstanding, and with each batch that arrives.
     limiter: RateLimiter,
     /// The same for [`Pace::Live`] and [`Pace::CatchUp`].
@@ -51,8 +54,10 @@ impl Pacer {
         let limiter = RateLimiter::new(RateLimit::per_second(1, 1));
         Self {
             rates: PacedRates::from_link_rate(ingress_bytes_per_second),
+            min_batch_bytes: get_min_answer_bytes(ingress_bytes_per_second) as u64,
             live_rate: RateMeter::default(),
-            ordered_rates: [LEDGER_AVERAGING_TIME, LONG_AVERAGING_TIME].map(RateMeter::new),
+            ordered_rate: RateMeter::new(LEDGER_AVERAGING_TIME),
+            peak_ordered_rate: RateMeter::new(PEAK_DECAY_TIME),
             limiter,
             live_limiter: limiter,
             catch_up_limiter: limiter,
@@ -75,7 +80,10 @@ impl Pacer {
     /// Counts the batches of `lane` that have just been finalized.
     pub fn record_ordered(&mut self, now: Duration, lane: ValidatorIndex, batch_count: u64) {
         let size_bytes = batch_count as f64 * self.mean_batch_bytes[lane].unwrap_or(0.0);
-        (self.ordered_rates.iter_mut()).for_each(|rate| rate.add_bytes(now, size_bytes as usize));
+        self.ordered_rate.add_bytes(now, size_bytes as usize);
+        let excess_rate = self.ordered_rate.get_rate(now) - self.peak_ordered_rate.get_rate(now);
+        let excess_bytes = excess_rate.max(0.0) * PEAK_DECAY_TIME.as_secs_f64();
+        self.peak_ordered_rate.add_bytes(now, excess_bytes as usize);
     }
 
     pub fn record_size(&mut self, lane: ValidatorIndex, size_bytes: usize) {
@@ -95,8 +103,7 @@ impl Pacer {
     /// Adapts the limits to the live rate.
     pub fn update_limits(&mut self, now: Duration) {
         let (spare_rate, live_rate) = (self.get_spare_rate(now), self.live_rate.get_rate(now));
-        let ledger_rate = (self.ordered_rates.iter())
-            .fold(live_rate, |rate, meter| rate.max(meter.get_rate(now)));
+        let ledger_rate = self.peak_ordered_rate.get_rate(now).max(live_rate);
         for (limiter, rate) in [
             (&mut self.limiter, spare_rate),
             (

@@ -13,8 +13,6 @@ use vatrena_types::{Height, PeerIndex};
 use super::messages::MAX_RESPONSE_BLOCKS;
 use crate::{routing::PeerEvent, sources::Sources};
 
-/// Added to the median round trip, twice, to give the time after which more peers are asked.
-const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 /// Added to a peer's response timeout to give the time after which it may be asked again.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(5);
 const FANOUT_FACTOR: usize = 4;
@@ -94,7 +92,8 @@ impl Fetcher {
     /// Returns the range for which `peer` owed an answer. Any other answer must be ignored, which
     /// bounds the signature checks that a peer can cause.
     pub fn accept_response(&mut self, peer: PeerIndex, now: Duration) -> Option<HeightRange> {
-        let (range, _) = self.requests.remove_peer(peer).pop()?;
+        let (range, sent_at) = self.requests.remove_peer(peer).pop()?;
+        self.table.record_answer_time(peer, now - sent_at);
         if let Some(target) = &mut self.target
             && let Some(next_attempt_at) = &mut target.next_attempt_at
             && range.first_height <= target.height
@@ -140,7 +139,7 @@ impl Fetcher {
         now: Duration,
     ) -> Vec<(PeerIndex, HeightRange)> {
         let (height, scores) = (missing.height, self.table.get_scores());
-        let hedge_delay = 2 * scores.get_median_round_trip() + HEDGE_MARGIN;
+        let hedge_delay = 2 * scores.get_median_round_trip() + self.table.get_hedge_margin();
         let source_count = scores.iter_sources().count();
         let target = self.target.get_or_insert_with(|| {
             let pending = scores

@@ -15,9 +15,7 @@ use crate::{routing::PeerEvent, sources::Sources};
 
 /// Chunks that are being fetched at one time, not counting hedged duplicates.
 const WINDOW_CHUNK_COUNT: usize = 8;
-/// Added to a peer's response timeout to give the time after which a further peer is asked.
-const HEDGE_MARGIN: Duration = Duration::from_millis(100);
-/// Added to it to give the time after which the peer's answer is ignored, and it may be asked again.
+/// Added to a peer's response timeout to give the time after which the peer's answer is ignored, and it may be asked again.
 /// A full queue can drop an answer, so for a range this starts low, and doubles on each expiry.
 const EXPIRY_MARGINS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(10);
 /// The pause before the next request to a peer that lacked blocks. It doubles on each repeat.
@@ -152,6 +150,7 @@ impl Fetcher {
         let source = &mut self.sources[peer];
         if matches!(answered.request.query, Query::Range { .. }) {
             source.expiry_margin = 2 * (now - answered.sent_at);
+            self.table.record_answer_time(peer, now - answered.sent_at);
         }
         match (outcome, answered.request.query) {
             (Outcome::Answered, Query::Range { .. }) => source.backoff = Duration::ZERO,
@@ -200,7 +199,7 @@ impl Fetcher {
             let Some((peer, _)) = costs.min_by(|left, right| left.1.total_cmp(&right.1)) else {
                 break;
             };
-            let deadline = now + scores.get_response_timeout(peer) + HEDGE_MARGIN;
+            let deadline = now + scores.get_response_timeout(peer) + self.table.get_hedge_margin();
             self.expected_ranges
                 .add_request(peer, (first_height, last_height), deadline, 1);
             requests.push(self.create_request(
