@@ -4,9 +4,10 @@ One entry per design decision: the problem, the options with their numbers, what
 the time of its decision; [docs/](../docs) describes it today.
 
 [The review of the documents](document-review.md), and those of the weakened tests of [consensus](weakened-consensus-tests.md) and [lanes](weakened-lanes-tests.md), have a verdict per item.
-So do the [defects that were only suspected](suspected-defects.md).
+So do the [defects that were only suspected](suspected-defects.md), and the [promises that the manual dropped](dropped-promises.md).
 [bugs/](bugs/README.md) has one record per bug, and an index by cause. [Limits of the fault model](limits-of-the-fault-model.md) and
-[limits of access control](access-limits-review.md) argue what cannot be fixed. [Some reproductions](replaced-cases.md) needed a replacement.
+[limits of access control](access-limits-review.md) argue what cannot be fixed. [Shared limits](limits-that-others-can-exhaust.md) and
+[ambiguous messages](limits-of-selection.md) have what stays open, and what a fix would cost. [Some reproductions](replaced-cases.md) needed a replacement.
 
 [Where the time goes](where-the-time-goes.md) has the phases, the limits and the use of the cores on 64 hosts.
 
@@ -50,6 +51,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Which validators check a batch, and in which order](verification-order.md)
 - [The collapse with f validators down, and signatures before execution](signatures-before-execution.md)
 - [Fetching headers from peers of which half may lie](header-catch-up.md)
+- [Catching up under load](catch-up-under-load.md)
 - [State transfer without the index of ids](state-transfer.md)
 - [When a node without data gives up on a snapshot](snapshot-choice.md)
 
@@ -83,6 +85,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [The manifest, and the disk behind a trait](manifest.md)
 - [Moving the log to an object store](tiering.md)
 - [Object stores in a recovery, and as evidence of an old disk](stores-in-a-recovery.md)
+- [Reads that need the object store](reads-that-need-the-store.md)
 - [The (payer, sequence) index](sequence-index.md)
 - [The background scan, and an archive that a restart does not need](background-scan.md)
 
@@ -156,4 +159,5 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [The baseline](baseline.md)
 - [The benchmark and its history checker](benchmark.md)
 - [Running on 64 hosts](many-hosts.md), and [version 0.6.0 on them](hosts-at-0.6.0.md)
+- [Faults and overload on separate hosts, before 0.7.0](hosts-at-0.7.0.md)
 - [Earlier figures](earlier-figures.md)

@@ -7,23 +7,23 @@ This index groups the records by cause. The groups are model-labelled, from each
 
 | Cause | Records |
 |---|---|
-| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 103 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 86 |
-| [Input was misread](#input-was-misread) | 47 |
-| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 35 |
-| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 41 |
-| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 58 |
-| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 31 |
-| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 28 |
+| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 105 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 98 |
+| [Input was misread](#input-was-misread) | 48 |
+| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
+| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 47 |
+| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 70 |
+| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 36 |
+| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 29 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
-| [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 52 |
+| [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 27 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 43 |
-| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 51 |
-| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 34 |
-| [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 29 |
-| [Other and unknown causes](#other-and-unknown-causes) | 14 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 49 |
+| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 62 |
+| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 35 |
+| [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
+| [Other and unknown causes](#other-and-unknown-causes) | 16 |
 
 ## Payment identity was inferred by the client
 
@@ -91,6 +91,7 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [A batch with an ambiguous date was refused once it was saved again](bug-resaved-date-refuses-batch.md)
 - [An unchanged resending did not renew its ids](bug-resending-does-not-renew-id.md)
 - [A resending after its deadline did not renew its ids](bug-resending-past-deadline-does-not-renew-id.md)
+- [A resending got its status without renewing its ids](bug-resending-renews-no-id.md)
 - [A file with many duplicates never reached its new rows](bug-resent-file-never-finishes.md)
 - [The reservation of a lapsed UETR hid its payment](bug-reserved-lapsed-uetr-hides-payment.md)
 - [With retention, `pay` paid an added reference again](bug-retention-added-id-pay-twice.md)
@@ -105,6 +106,7 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [A resent transaction under a reused TxId was paid twice](bug-retention-reused-txid-paid-twice.md)
 - [With id retention, a growing file with sequences never finished](bug-retention-sequence-file-never-finishes.md)
 - [With retention, a row with a used id skipped the check of its UUID](bug-retention-uuid-check-skipped.md)
+- [A rejected payment read `ACSC` once its reuse marker had expired](bug-reuse-marker-expires-before-renewed-id.md)
 - [With retention, the reuse of an id hid its earlier payment](bug-reused-id-hides-paid-transfer.md)
 - [The reuse of a lapsed id hid a payment without markers](bug-reused-lapsed-id-hides-unmarked-payment.md)
 - [With retention, a paid file with sequences became a duplicate](bug-salt-forgotten-sequence-rerun-withheld.md)
@@ -153,6 +155,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A status request about a settled payment got the rejection of its duplicate](bug-duplicate-rejects-settled-holder.md)
 - [Next month's file was reported as settled after one with empty comments](bug-empty-comment-false-settled.md)
 - [One validator chose the reason of a final rejection](bug-expired-reason-unverified.md)
+- [Python could send a future payment on an expired receipt](bug-expired-receipt-sends-future-payment.md)
 - [A deadline was final although a row of a payment file was valid](bug-file-attempt-expired-then-settles.md)
 - [A deadline reported "expired" after a concurrent attempt had settled](bug-finished-attempt-reported-expired.md)
 - [A repeated sequence had no final outcome after the retention](bug-forgotten-sequence-never-final.md)
@@ -169,29 +172,38 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A payment to a new account settled with a payload that its payee's bank could not read](bug-lagging-validator-loses-remittance.md)
 - [The refusal of a file listed paid rows as having too long a sequence](bug-long-sequence-advice-for-paid-rows.md)
 - [The advice for a long sequence paid a row twice](bug-long-sequence-advice-with-delayed-attempt.md)
+- [A payment that was only looked up got a final status, and was paid later](bug-lookup-is-final-although-ids-end-first.md)
+- [A lookup missed a UUID that was paid in mixed case](bug-lookup-misses-mixed-case-uuid.md)
 - [`lookup` denied a payment inside the period that it stated](bug-lookup-overstates-extended-window.md)
 - [Lookups missed a UUID of version 7 in another encoding](bug-lookups-miss-uuid-in-other-encoding.md)
 - [After a lost keyring, correct returns were rejected](bug-lost-keyring-stops-gateway-and-rejects-returns.md)
 - [A marked or settled transaction was reported as `RJCT` when its resending was refused](bug-marked-attempt-reported-rjct.md)
 - [After a BIC had moved, a return paid its new owner](bug-moved-bic-returns-other-payment.md)
+- [A return paid the bank to which a BIC had moved](bug-moved-bic-selects-unsigned-payment.md)
 - [One receipt settled two rows](bug-one-receipt-settles-two-rows.md)
 - [A settled transaction was reported as rejected to the creditor's bank](bug-other-bank-settled-reported-rjct.md)
 - [A deadline missed an attempt that started during its wait](bug-overlapping-attempt-expired-then-settles.md)
 - [A bank's own rejection answered for a payment with a former BIC](bug-own-void-answers-for-former-bic.md)
 - [A paid row was told to replace its id beside a row that could not be parsed](bug-paid-row-listed-as-error.md)
 - [A payment with one cancelled id of two was reported as expired](bug-partly-cancelled-ids-reported-expired.md)
+- [A validator that was paused during its suspension and resumption refused ordered payments](bug-paused-validator-refuses-ordered-payments.md)
 - [A refused transaction was reported as `RJCT` while an earlier attempt was valid](bug-pending-attempt-reported-rjct.md)
 - [Python's `cancel_transaction` returned a rejection for a settled payment](bug-python-cancel-reports-paid-as-rejected.md)
 - [Python reported a settled defunding or return as cancelled](bug-python-cancellation-wrong-namespace.md)
 - [Python encrypted a payload to the first member if it did not find the payer](bug-python-encrypts-to-first-member.md)
 - [With retention, Python reported unsent payments as unknown](bug-python-retention-unsent-reported-unknown.md)
 - [Python rejected the repetition of a settled payment](bug-python-settled-reported-rejected.md)
+- [Python reported a payment under a skipped sequence as unknown](bug-python-skipped-sequence-is-unknown.md)
 - [Python and Rust gave one payment different statuses](bug-python-status-table-differs.md)
 - [A quoted IBAN selected a payment between other accounts](bug-quoted-account-not-compared.md)
+- [A validator refused the payments that it ordered just before its declaration of readiness](bug-readiness-declaration-refuses-ordered-payments.md)
 - [A gateway that cannot sign in one of two currencies stays ready](bug-ready-without-signing-key.md)
 - [A refused recall was delivered as cancelled](bug-refusal-is-delivered-as-acceptance.md)
+- [A duplicate got `RJCT AM05`, and its resending `ACSC`](bug-rejected-duplicate-settles-after-bic-move.md)
+- [A rejected return was pending at its resending](bug-rejected-follow-up-becomes-pending.md)
 - [Some rejected instant payments had no pacs.002 in the inbox](bug-rejected-instant-payment-missing-from-inbox.md)
 - [A payment with two ids was rejected, and then settled under one](bug-rejected-two-ids-then-settles.md)
+- [The reason of an invalid payment changed after a renewal](bug-renewal-changes-reason-of-void.md)
 - [A status request about a rejected duplicate got the status of its holder's resending](bug-resending-lends-its-date-to-duplicate.md)
 - [A resolution was forgotten before its reservation](bug-resolution-forgotten-before-holder.md)
 - [A resumption made the gateway reject waiting returns](bug-resumption-rejects-return.md)
@@ -205,6 +217,8 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A credential that was revoked during a rerun turned settled transactions into rejections](bug-revoked-mid-run-settled-rjct.md)
 - [A settled row was rejected when `pay` repeated it with identical values](bug-same-remittance-after-file-rejected.md)
 - [A settled payment was rejected when its repetition added a detail](bug-sequence-retry-with-detail-rejected.md)
+- [A settled return got 400 after its debtor agent had left the directory](bug-settled-return-refused-after-bic-change.md)
+- [Two payments with a `seq:` id could not be selected](bug-short-form-of-sequence-hides-payment.md)
 - [The gateway rejected a payment by an outdated directory](bug-stale-directory-rejects-valid-payment.md)
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
 - [A new statement leaves the pages of an earlier one beside it](bug-statement-keeps-page-of-earlier-run.md)
@@ -242,6 +256,7 @@ A parser accepted an ambiguous value, or refused a valid one.
 - [A unit, currency, date or period in a CSV header row was ignored](bug-header-row-note-ignored.md)
 - [An IBAN with hyphens named another member's account](bug-hyphenated-iban-pays-other-member.md)
 - [`pay-file` settled an instant payment between banks without an answer](bug-instant-file-settles-without-answer.md)
+- [A CSV file within the stated limits was refused](bug-largest-csv-refused.md)
 - [An unquoted `CNH 17,234.50` was paid as 234.50](bug-network-currency-code-splits-amount.md)
 - [A message of version 2 with charges was refused](bug-older-version-with-charges-refused.md)
 - [An unquoted `1,234.50` was paid as 1.00 or as 234.50](bug-omitted-field-splits-amount.md)
@@ -286,6 +301,7 @@ See [protocol versions](../protocol-versions.md).
 - [An outcome depended on unrelated transactions, and the audit failed](bug-audit-disagrees-on-legacy-uuid.md)
 - [A UUID that an earlier release paid as a reference was paid again as a UETR](bug-earlier-uuid-reference-paid-again-as-uetr.md)
 - [A payment of 0.5.0 was paid again under its `InstrId`](bug-instruction-id-of-earlier-release-is-paid-again.md)
+- [A pacs.008 that 0.6.0 had paid was refused, and its correction was paid](bug-invisible-id-of-0.6.0-is-refused-then-paid.md)
 - [One rejected transaction of a customer stopped the log readers of 0.4.0](bug-new-operation-stops-old-log-readers.md)
 - [A file that 0.2.0 or 0.3.0 paid without ids was paid again with ids](bug-old-batch-resent-with-ids.md)
 - [An `InstrId` that a client of 0.4.0 sent late was paid again](bug-old-client-instrid-after-feed-check.md)
@@ -320,9 +336,12 @@ See [protocol versions](../protocol-versions.md).
 
 [A recovery by decision](../recovery-by-decision.md) replaced it in 0.6.0.
 
+- [`recovery apply` drops reported blocks if a read of their segment fails](bug-apply-drops-segment-after-failed-read.md)
 - [After a recovery, a node deletes blocks that its store lacks](bug-apply-evicts-blocks-that-the-store-lacks.md)
 - [After a recovery, a node deletes its intact copy of a partly evicted segment](bug-apply-evicts-intact-part-of-straddling-segment.md)
+- [`recovery apply` succeeds while a volume of the log is not mounted](bug-apply-hides-log-of-unmounted-volume.md)
 - [`apply` accepts a node whose unreported blocks are in its store](bug-apply-ignores-unreported-blocks-in-the-store.md)
+- [`recovery apply` abandons a damaged later segment of a node without a report](bug-apply-ignores-unreported-damaged-segment.md)
 - [`recovery apply` needs the retired `node.key`](bug-apply-needs-retired-key-file.md)
 - [`recovery apply --dir` removes the later changes from an exported genesis file](bug-apply-removes-later-changes.md)
 - [A node did not start after a recovery had abandoned an added member](bug-checkpoint-keeps-abandoned-lane.md)
@@ -345,8 +364,10 @@ See [protocol versions](../protocol-versions.md).
 - [A payment that a recovery had lost settled after its replacement](bug-kept-segments-repeat-lost-payment.md)
 - [A library's feed cursor skipped payments after a recovery](bug-library-cursor-skips-after-recovery.md)
 - [After a recovery, a node without its manifest hides its later log](bug-lost-manifest-hides-log-after-recovery.md)
+- [After a change and a recovery, an empty node executed the log from height 1](bug-no-state-transfer-after-recovery.md)
 - [A recovery loses transactions that only a node without headers stores](bug-node-without-block-has-only-transactions.md)
 - [A recovery from the stores drops every block after a recent change](bug-recovery-abandons-blocks-after-a-change.md)
+- [A recovery abandons blocks that an old disk has, but had not assembled](bug-recovery-abandons-unassembled-block.md)
 - [A forked store hides the evicted blocks below the fork](bug-recovery-hides-evicted-log-of-forked-store.md)
 - [The documented recovery hung if only a follower had the agreed block](bug-recovery-ignores-follower-log.md)
 - [The recovery manual asked for one confirmation too many](bug-recovery-manual-requires-quorum.md)
@@ -356,6 +377,7 @@ See [protocol versions](../protocol-versions.md).
 - [Without a batch index, a report lists every batch of the log](bug-report-lists-every-batch.md)
 - [A second `confirm-log` with a reprinted time dropped a new lock](bug-reprinted-time-drops-new-lock.md)
 - [`restore` joins abandoned blocks with the continued chain](bug-restore-takes-abandoned-blocks.md)
+- [After a recovery, a restore without any checkpoint ends with abandoned blocks](bug-restore-without-checkpoint-takes-abandoned-blocks.md)
 - [After `restore`, `recovery apply` does nothing, and the node cannot start](bug-restored-node-lacks-its-recovery.md)
 - [The recovery procedure kept a block above the agreed block](bug-step-5-keeps-abandoned-block.md)
 - [The recovery procedure kept a change above the agreed block](bug-step-5-keeps-abandoned-change.md)
@@ -377,6 +399,10 @@ See [protocol versions](../protocol-versions.md).
 - [Archived segments of headers and results stayed allocated](bug-archived-segment-stays-open.md)
 - [A backup lacks a part after an outage of a directory store](bug-backup-lacks-part-after-outage.md)
 - [A change runs the second rebuild, and settlement pauses](bug-change-runs-second-rebuild.md)
+- [`data/` grows beyond its budget, or fills its volume, while the store is down](bug-disk-budget-is-exceeded-while-the-store-is-down.md)
+- [A node with a local feed index could not serve what the validators had evicted](bug-evicted-feed-runs-block-followers.md)
+- [While one segment awaits its repair, the only copy of a later missing one is evicted](bug-eviction-above-a-suspect-segment.md)
+- [A node deletes both of its backups after failed reads of their lists](bug-failed-read-deletes-backups.md)
 - [One node's first `archive` disabled the mount check of the others](bug-first-archive-defeats-mount-check.md)
 - [The recovery from a follower's log fails if that follower has a store](bug-follower-log-with-a-store-cannot-be-recovered.md)
 - [Closing a file of a hung archive stopped a node at the next change](bug-hung-archive-close-stops-node.md)
@@ -385,6 +411,7 @@ See [protocol versions](../protocol-versions.md).
 - [Intermittent read errors of an intact archive fill the disk](bug-intermittent-archive-errors-fill-disk.md)
 - [`restore` cannot be repeated once it has created a segment](bug-interrupted-restore-cannot-be-repeated.md)
 - [A batch with known damage is not fetched while its archive is unmounted](bug-known-damage-in-unmounted-archive-not-fetched.md)
+- [An old disk whose store was down forked the chain beside a lagging peer](bug-lagging-peer-vouches-for-old-disks.md)
 - [The link to a lost file was removed before the repair was durable](bug-link-removed-before-repair-is-durable.md)
 - [After a lost archive, a rebuild of the sequence index filled the disk, and `archive` freed nothing](bug-lost-archive-index-rebuild-pins-disk.md)
 - [A lost archive was fetched again at 37 blocks a second](bug-lost-archive-repair-slow.md)
@@ -401,6 +428,7 @@ See [protocol versions](../protocol-versions.md).
 - [`archive_unavailable` outlasted the repair of the newest archived file](bug-repaired-archive-stays-unavailable.md)
 - [After a replay, the next restart needed the archive too](bug-replayed-state-needs-archive.md)
 - [A gradual restore restarts a validator once per file](bug-restart-per-restored-file.md)
+- [A restart rebuilt the feed index from the object store](bug-restart-rebuilds-feed-index-from-store.md)
 - [A node that is restored during the refill of its store forgets the refill](bug-restore-forgets-refill.md)
 - [`restore` refuses a validator's store of 0.6.0 after a change of its key](bug-restore-refuses-own-store-after-key-change.md)
 - [A restored file stops a validator while the reads of another archive fail](bug-restore-stops-node-with-failing-archive.md)
@@ -413,14 +441,20 @@ See [protocol versions](../protocol-versions.md).
 - [The second rebuild fills the disk, and the node cannot start](bug-second-rebuild-fills-disk.md)
 - [A file that changes during the second rebuild makes it discard a usable index](bug-second-rebuild-races-with-restore.md)
 - [The loss of a node's only archived file counted as an unmounted archive](bug-shared-archive-only-file-unrepaired.md)
+- [While the store is slow, lookups of old payments delay every member's balances and payments](bug-slow-store-delays-balances-and-payments.md)
 - [Old disks fork the chain if their stores are slow](bug-slow-store-lets-old-disks-fork.md)
+- [A committee change waits for the object store, and stops all payments](bug-slow-store-stalls-committee-change.md)
+- [While the stores are slow, one node that fetches the old log stops the live followers](bug-slow-store-stalls-live-followers.md)
+- [A node with a small disk refills a lost store slowly](bug-small-disk-refills-store-slowly.md)
 - [Today's statement failed while the archives were unmounted](bug-statement-needs-old-archive.md)
 - [A segment was uploaded for ever if the store took over 10 s to answer](bug-store-buffered-upload-never-commits.md)
 - [The documented directory store is read-only under the shipped service file](bug-store-directory-read-only-in-service.md)
 - [A late checkpoint of the previous process stops the uploads](bug-store-late-checkpoint-stops-uploads.md)
 - [A bucket with a default Object Lock retention could not be used](bug-store-object-lock-refused.md)
+- [One unreadable evicted object makes idle nodes send hundreds of requests a second](bug-store-repair-retries-without-backoff.md)
 - [A node kept its old S3 key after a rotation](bug-store-rotated-credentials-ignored.md)
 - [After a recovery, a throttled store passes an old disk](bug-throttled-store-passes-old-disk.md)
+- [On a bucket that refuses deletions, each checkpoint takes longer than the last](bug-undeletable-checkpoints-slow-the-uploads.md)
 - [An unmounted archive made damaged result records count as repaired](bug-unmounted-archive-clears-damaged-results.md)
 - [A rebuild of the sequence index filled the disk while the archive was unmounted](bug-unmounted-archive-index-rebuild-fills-disk.md)
 - [One unreadable object stops the uploads and `restore`](bug-unreadable-object-stops-uploads-and-restore.md)
@@ -428,11 +462,16 @@ See [protocol versions](../protocol-versions.md).
 ## Damage was missed, forgotten or repaired wrongly
 
 - [`audit` passed a damaged log](bug-audit-passes-damaged-log.md)
+- [`audit` without a manifest reports a batch as missing that the store has](bug-audit-without-manifest-misses-sealed-batch.md)
+- [One bad sector in a location index or a record table stops the node at every start](bug-bad-index-sector-stops-node-at-every-start.md)
 - [One unreadable sector prevented every start](bug-bad-sector-at-start-up.md)
+- [One bad sector stops `recovery apply` halfway, and then every start](bug-bad-sector-blocks-apply.md)
 - [A bad sector under a record's header was repaired only by a restart](bug-bad-sector-under-framing.md)
 - [A validator that drops a corrupt unordered batch counts as correct](bug-corrupt-unordered-batch-is-not-a-lost-disk.md)
 - [A crash just after a repair undoes it, and the damage is forgotten](bug-crash-after-repair-forgets-damage.md)
+- [One corrupt result record made a restart replay the whole log](bug-damaged-result-discards-snapshots.md)
 - [A validator with a damaged write-ahead log counts as correct](bug-damaged-wal-is-not-a-lost-disk.md)
+- [The scan does not take a medium error of a direct read for a bad sector](bug-direct-read-medium-error-ignored.md)
 - [Execution stopped for a whole rebuild of the index of ids](bug-execution-stops-for-index-rebuild.md)
 - [A damaged page of the header index stopped a single validator](bug-header-index-page-stops-execution-until-scan.md)
 - [A damaged index entry was repaired only from a peer](bug-inner-index-entry-needs-peer.md)
@@ -464,6 +503,7 @@ See [protocol versions](../protocol-versions.md).
 See [the lease](../freshness-lease.md).
 
 - [An altered receipt file verified if its change was already known](bug-altered-receipt-verifies.md)
+- [One validator's denial gave an ambiguous status request a final status](bug-false-denial-resolves-ambiguous-request.md)
 - [One follower made `lookup` report a settled payment as unused](bug-follower-denial-as-absence.md)
 - [Concurrent head proofs exhaust the quota of a distant follower](bug-follower-head-attempts-exhaust-quota.md)
 - [A follower with a slow clock and a detached upstream serves a revoked credential](bug-follower-of-detached-upstream-serves-revoked-credential.md)
@@ -529,8 +569,10 @@ See [the lease](../freshness-lease.md).
 - [`audit` rejected the intact log of a removed member](bug-audit-fails-removed-node.md)
 - [`audit` reported an unapproved change in an intact log](bug-audit-rejects-lagging-node-after-change.md)
 - [After any change, a backfilling validator served no absence, feed or payment](bug-backfilling-validator-no-assertions.md)
+- [A change of Δ opened the admission windows](bug-change-opens-admission-windows.md)
 - [A full response of headers was rejected after the committee had changed](bug-chunk-length-of-another-epoch.md)
 - [Genuine evidence was rejected after a change](bug-evidence-rejected-after-change.md)
+- [After one halving of Δ, a stall could lose locks without an interruption](bug-failed-write-discards-locks.md)
 - [A false epoch marker stops all payments for 70 s at a change](bug-false-epoch-marker-halts-change.md)
 - [A Byzantine leader makes a correct validator exit with a false fork at a change](bug-false-fork-at-boundary.md)
 - [`feed --follow` stored no change](bug-follow-loses-changes.md)
@@ -613,10 +655,12 @@ See [the lease](../freshness-lease.md).
 - [One member's approvals saturated the executor of every node](bug-approval-decoding-stalls-execution.md)
 - [Automatic rejections exhausted a bank's quota](bug-automatic-rejections-exhaust-quota.md)
 - [The backfill filled a replacement disk instead of pausing](bug-backfill-fills-disk.md)
+- [The balance samples grew without a bound](bug-balance-samples-grow.md)
 - [One credential that filled the API's buffers closed the connections of its member's other credentials](bug-buffer-eviction-ignores-credentials.md)
 - [A payment of 671 bytes took 7 MB in the payee's commands](bug-compressed-payload-exhausts-reader-memory.md)
 - [Another member could drain a member's exemptions, and overload refused revocations](bug-copies-drain-exemptions.md)
 - [A copy of a certificate had new quotas](bug-credential-quota-copies.md)
+- [Seven customers could take all of a member's sequence ranges](bug-customers-exhaust-range-pool.md)
 - [Damaged headers are fetched without spare disk space](bug-damaged-headers-fetched-without-disk-space.md)
 - [With a large directory, one member could saturate every executor](bug-directory-searches-stall-execution.md)
 - [Transactions that consume no claim filled every disk](bug-disk-share-bypass.md)
@@ -627,8 +671,10 @@ See [the lease](../freshness-lease.md).
 - [A payer's bank exhausted the payee bank's quota of failures](bug-failed-acceptances-exhaust-payee-quota.md)
 - [A merge of the feed index filled the disk at every start](bug-feed-merge-fills-disk.md)
 - [After a lost archive, the rebuild of the feed index filled the disk](bug-feed-rebuild-fills-disk.md)
+- [A thief of an issuer's first key blocked every approved transaction](bug-forged-approvals-block-issuer.md)
 - [Forged revocations were verified without a limit](bug-forged-revocation-verification.md)
 - [A frozen account exhausted its member's quota](bug-frozen-account-exhausts-member-quota.md)
+- [No payment is refused while a separate index volume fills, and all validators exit together](bug-full-index-volume-stops-all-nodes.md)
 - [An honest owner accepted payments beyond its lane's disk share](bug-hot-lane-stops-with-free-disk.md)
 - [With two overloading members, an idle credential of one is refused](bug-idle-credential-refused.md)
 - [A file of 1.9 MB needed 2,433 MiB](bug-ignored-columns-memory-per-payer.md)
@@ -637,7 +683,9 @@ See [the lease](../freshness-lease.md).
 - [One member's own lane filled the other disks](bug-own-lane-fills-disks.md)
 - [400 KiB of payments exhausted a gateway's memory at every start](bug-payload-expansion-blocks-inbox.md)
 - [A log stream that stalled during a read held uncharged proofs](bug-pending-read-proofs-uncharged.md)
+- [Resident memory grew while the live heap was flat](bug-resident-memory-follows-bursts.md)
 - [After a restart, a down validator stopped every lane](bug-restart-and-down-validator-stop-all-lanes.md)
+- [Returns that another bank prompted could exhaust a member's quota](bug-returns-exhaust-quota.md)
 - [Saved damage was fetched without spare disk space](bug-saved-damage-fetched-without-disk-space.md)
 - [One member's forgeries delayed everyone's settlements](bug-settlement-thread-stall.md)
 - [One credential's burst put its whole member into debt](bug-signature-quota-debt.md)
@@ -655,8 +703,10 @@ See [the lease](../freshness-lease.md).
 
 ## A timeout, a rate or a protocol rule did not cover slow or Byzantine peers
 
+- [A bank's answers waited behind its own payments](bug-answers-wait-behind-bulk-payments.md)
 - [A backfill deadlocked when the quorum needed that validator](bug-backfill-deadlock-stops-settlement.md)
 - [Byzantine leaders doubled the timeouts, and kept them](bug-byzantine-leaders-keep-doubled-timeouts.md)
+- [Beside Byzantine validators, one pause of a correct one halved the ledger](bug-byzantine-requests-starve-catch-up.md)
 - [A cancelled read put a connection's receipts into the class of reads](bug-cancelled-read-slows-payments.md)
 - [A validator that was far behind discarded live batches, and never caught up](bug-catch-up-discards-live-batches.md)
 - [Control delays that varied within Δ held catch-up at 2 to 8% of the link](bug-catch-up-limit-collapses.md)
@@ -667,9 +717,13 @@ See [the lease](../freshness-lease.md).
 - [Complaint notices kept honest leaders from activating their views](bug-complaint-notices-halt-leaders.md)
 - [A censored lane fell behind without bound](bug-complaints-fall-behind-a-lane.md)
 - [Byzantine owners multiply the leader's control traffic](bug-complaints-multiply-leader-traffic.md)
+- [Spikes of the control delay kept the bulk limit below the ledger's rate](bug-control-delay-spikes-lower-the-limit.md)
+- [A deep queue became the base delay, and then stood](bug-deep-queue-becomes-base-delay.md)
+- [A validator with seconds of bulk delay fell ever further behind](bug-distant-validator-never-catches-up.md)
 - [A sender can fill a validator's downlink](bug-downlink-flood.md)
 - [A correct leader was blamed as resigned](bug-earlier-blame-read-as-resignation.md)
 - [Clients closed their streams to healthy validators after 8 s without result certificates](bug-expired-lease-closes-submit-streams.md)
+- [One false report of lag held the ledger to 60% of the paced rate](bug-false-report-of-lag-slows-ledger.md)
 - [A feed reader that was behind never caught up on a large network](bug-feed-reader-never-catches-up.md)
 - [The Rust feed reader never got a page on a slow link](bug-feed-stalls-on-slow-link.md)
 - [Finality can take over a second while a minority lies](bug-finality-exceeds-a-second.md)
@@ -677,6 +731,7 @@ See [the lease](../freshness-lease.md).
 - [A forged copy of an owner's next batch stopped its lane](bug-forged-own-batch-stops-lane.md)
 - [A Byzantine validator started a recovery without a stall](bug-fragments-force-recovery.md)
 - [A valid message whose upload stalled got 400](bug-gateway-stalled-body-is-400.md)
+- [A validator that caught up never reported the relays that failed it](bug-lagging-validator-keeps-bad-relays.md)
 - [A lane stayed stuck after its owner lost a branch](bug-lane-stuck-after-lost-disk.md)
 - [One `vatrena log --transactions` made a third of all control messages late](bug-log-reader-breaches-delta.md)
 - [The Rust log reader never advanced on a slow link](bug-log-reader-slow-link.md)
@@ -689,10 +744,13 @@ See [the lease](../freshness-lease.md).
 - [One silent log stream failed Python's `follow_log`](bug-python-silent-log-stream.md)
 - [Python never left a slow validator](bug-python-stays-at-slow-validator.md)
 - [Python waited for its silent validator at every new payee](bug-python-waits-for-silent-validator-per-payee.md)
+- [A validator with a varying ingress limit fetched half of its batches twice](bug-queued-answers-are-fetched-again.md)
 - [Validators that censor few payments keep their clients](bug-rare-censors-keep-clients.md)
 - [The Rust client kept sending its reads to a paused validator](bug-reads-stay-at-paused-validator.md)
+- [Byzantine owners filled the honest uplinks with copies for each other](bug-relayed-copies-fill-honest-uplinks.md)
 - [Repeated stalls restart the wait for a silent peer](bug-repeated-stalls-renew-dead-peer.md)
 - [A peer that became responsive again waited for a lane's tip](bug-responsive-peer-misses-tip.md)
+- [Rolling restarts stopped settlement](bug-restart-replays-minutes-of-log.md)
 - [Two simulator seeds missed a time bound](bug-simulator-seeds-miss-time-bounds.md)
 - [A suspended validator misses the simulator's recovery timeout on narrow links](bug-slow-catch-up-on-narrow-links.md)
 - [A survivor that executed half of the load stopped all payments for 30 s](bug-slow-execution-stops-payments.md)
@@ -700,6 +758,7 @@ See [the lease](../freshness-lease.md).
 - [On a slow link or token, no rerun of `pay-file` finished a large file](bug-slow-link-file-never-finishes.md)
 - [A validator on a slow link stayed half a minute behind](bug-slow-link-never-catches-up.md)
 - [An honest minority with slow links throttles the ledger](bug-slow-minority-throttles-ledger.md)
+- [With under 8 validators and f down, commits waited for a catch-up](bug-small-committee-waits-for-catch-up.md)
 - [An overloaded network keeps itself overloaded with state requests](bug-state-request-storm.md)
 - [A state transfer never ended if it had to wait for offers and snapshots were frequent](bug-state-transfer-stale-offers.md)
 - [Unauthenticated connections can delay a peer's connection](bug-strangers-delay-reconnection.md)
@@ -730,6 +789,7 @@ See [the lease](../freshness-lease.md).
 - [A lost disk was not counted if the peers had no snapshot](bug-lost-disk-without-snapshot-not-counted.md)
 - [A validator that lost only some of its segments counted as correct](bug-lost-segments-not-counted.md)
 - [A validator that had lost its object store counted as correct](bug-lost-store-is-not-counted-as-fault.md)
+- [A new network briefly reported its validators as lagging](bug-new-network-reports-lag.md)
 - [Refusals for the quota of failures raised no finding](bug-quota-refusals-healthy.md)
 - [A validator that recovered from a stall counted as timely](bug-recovering-validator-counted-as-timely.md)
 - [A removed member reported that payments had stopped](bug-removed-member-reports-halt.md)
@@ -748,6 +808,7 @@ See [the lease](../freshness-lease.md).
 
 - [Two concurrent runs left a corrupt report](bug-concurrent-report-corrupted.md)
 - [A rotation of another member's key locked a bank out](bug-failed-rotation-locks-member-out.md)
+- [A failed statement left pages of two statements](bug-failed-statement-mixes-pages.md)
 - [A client with a fast clock deleted the tokens of every other client](bug-fast-clock-deletes-sequence-tokens.md)
 - [`follower init` emptied `accounts.csv`](bug-follower-init-truncates-accounts.md)
 - [A network never started if the genesis file was saved in the members' directories](bug-join-in-place-never-starts.md)
@@ -761,6 +822,7 @@ See [the lease](../freshness-lease.md).
 - [`pay-file` ignored SIGINT after its send phase](bug-pay-file-ignores-sigint-after-sending.md)
 - [39 failed rotations locked a member out](bug-pending-keys-overflow-credential.md)
 - [A prepared transport key blocked the start of a single-key validator](bug-prepared-transport-key-blocks-start.md)
+- [Queued payments were sent under a rotated encryption key](bug-queued-payments-use-rotated-encryption-key.md)
 - [A rejected `account open` locked a bank out](bug-rejected-open-locks-member-out.md)
 - [A report that could not be written exited with 1 after all rows were paid](bug-report-failure-exits-1.md)
 - [`--report /dev/stdout` destroyed the log to which standard output was appended](bug-report-to-stdout-replaces-log.md)
@@ -782,6 +844,7 @@ See [the lease](../freshness-lease.md).
 - [A failed node did not exit while its log was blocked](bug-blocked-log-prevents-exit.md)
 - [A gateway sometimes panicked on SIGTERM](bug-gateway-panics-on-sigterm.md)
 - [Polling the validators' health deadlocked the Rust client](bug-health-poll-deadlock.md)
+- [The benchmark reported false violations after a long outage](bug-history-checker-lacks-timeout-limit.md)
 - [Five gaps in the members' commands](bug-launch-command-gaps.md)
 - [`balance MEMBER --json` failed](bug-member-key-not-readable.md)
 - [Two followers that listed each other never connected](bug-mutual-followers.md)
@@ -789,6 +852,7 @@ See [the lease](../freshness-lease.md).
 - [An empty response broke every Python call](bug-python-empty-response.md)
 - [Python raised exceptions outside `VatrenaError`](bug-python-foreign-exceptions.md)
 - [A scoped log printed 12.50 CHF as 1250](bug-scoped-log-amount-without-decimals.md)
+- [The simulator reported a vote whose header had rightly left the log](bug-simulator-reports-replaced-header.md)
 - [The simulator restarted hosts later than its fault model allows](bug-simulator-restarts-hosts-late.md)
 - [A statement listed each cancellation twice](bug-statement-lists-cancellation-twice.md)
 - [A test's `pay-file` process once died from a signal](bug-test-client-dies-from-a-signal.md)
