@@ -57,3 +57,15 @@ Where the product does less than a promise, the promise keeps its force and the 
 |---|---|
 | A gateway had not recovered 8 s after its token returned | Not reproduced. With SoftHSM's directory removed and restored, `/ready` answered 200 after 287, 118 and 223 ms. The reset of a failing module, ab699211, landed during the test that saw it, and is the probable fix |
 | A benchmark run read no final balance | Not reproduced in 40 runs of its workload at a load average above 200, each of which compared all 100 balances. The cause remains unknown |
+
+## Independent check of the exceptions
+
+A model that wrote none of them compared the exceptions in [the promises](../docs/promises.md) with the manual of 0.6.0, and ran nothing.
+
+| Exception | Verdict |
+|---|---|
+| P6: "while it keeps an id" | A true limit, which the page on ids already had. But it omitted sequences, which last forever, and the linked list also has gaps for payments of earlier releases that do keep an id. P6 now names the sequence, and the known issues name those gaps |
+| P6: replaced keys and redemptions | True limits: both are documented powers of a member and an issuer |
+| P14: a thief's keys, and protocol version 1 | True limits: no cipher excludes a holder of its key, and stored clear text stays in the log |
+| A late or closed link, a wrong clock and a lost disk count toward f | The protocol's model already said so, and safety needs it. But it could excuse a late link that the product's own traffic causes, which P12 forbids. The page now says that this is a breach of P12 |
+| `--deadline` counts by the block's date (X9) | **Weaker than the sentence of 0.6.0,** and not forced: a client could subtract the lag, at the cost that the table states. It is now a known issue |

@@ -36,3 +36,15 @@ The sender can then recall a payment that never happened. That moves no money: t
 | A key space of its own for blocks | The full fix, but a new format of the index. Blocks from before it would stay forgeable |
 | A second digest for each block | Raises the work to about 2^85, and only for headers that state a later height |
 | Require the entry's position to be the header's | The sender can choose a future height, and be first in that block |
+
+## Independent check
+
+A model that wrote none of this read the arguments and the four tests, and ran nothing. The figures agree with its own arithmetic. `PDNG` is never false, so each of the four has a safe answer; the argument shows only that this answer would also hit requests that the manual promises to answer.
+
+| Case | Verdict |
+|---|---|
+| A pacs.028 with only an id | Holds. The lost payment leaves no trace, and such a request must get the first payment's status |
+| A pacs.028 without agents | Holds for an absent payment. For a rejected one, the two ledgers differ, and only what the bank may read is equal. That part follows from the access rules |
+| A moved BIC | **Does not hold as an impossibility.** The directory's changes are in the log, so a gateway can tell that this BIC has moved, and answer `PDNG` only then. That is the second option above, which was not built. It is an open bug, and the only one here that moves money to the wrong bank |
+| A generated sequence | Holds for a retry that passes only the sequence. A command that printed a random id as the retry's key would avoid it, at the cost of an index entry for each payment. The expected failure tests only the draw, so such a fix must replace it |
+| A forged recall | Fixable, as stated, and open |

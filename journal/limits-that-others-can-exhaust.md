@@ -52,3 +52,16 @@ the quota of a hub that returns them automatically, and stop that hub's own paym
 | **They use only the first half of the burst and of the disk share** | Chosen. It is a rule of admission, and changes no outcome |
 
 Returns can wait, since they have the whole id window. **What stays:** the prompting bank can delay the hub's returns to third banks, unless the hub sends those first.
+
+## Independent check
+
+A model that wrote none of this read the arguments, the approval check and the tests, and ran nothing. The arithmetic is right, and the chosen rules do what is stated. **None of the three remainders is shown to be unfixable,** so they stay known issues.
+
+| Remainder | Verdict |
+|---|---|
+| A thief consumes an approved sequence or reference | The argument holds only while the first key alone may cancel. The approver could sign a cancellation together with the approval, which the sender keeps until the deadline. An unapproved transaction could then claim nothing, and `expired` would still have a proof. That needs a new format of approvals, and was not tried |
+| Seven accounts keep the others at 16 ranges | A bounded state must refuse some gap, but not because of another account. A fixed bound per account, without a pool, removes the interference, and takes ranges from large payers. So this is a trade-off. About 33,000 further accounts still reduce the others to 4 |
+| A customer uses another's id | Holds. Ids must span a member's accounts, and a frozen account's rejection is final only if it uses its id |
+| One bank delays the returns to others | The text claims no impossibility. A share of that half of the quota for each prompting bank would narrow it further, and was not tried |
+
+Only the first has an expected failure.
