@@ -45,6 +45,8 @@ struct RecentBlocks {
     /// Consecutive heights, with the memory of each.
     blocks: VecDeque<(Arc<SettledBlock>, usize)>,
     size_bytes: usize,
+    /// The records up to this height have been written. Every later certified block is in `blocks`.
+    complete_height: Height,
 }
 
 /// The certified blocks: the recent ones in memory, and the complete ones on disk.
@@ -87,7 +89,14 @@ impl ResultStore {
 
     /// Declares the blocks up to the snapshot at `height` certified.
     pub fn resume_after(&self, height: Height) {
+        self.recent.lock().complete_height = height;
         self.certified_height.send_replace(height);
+    }
+
+    /// Returns whether the results of every certified block are stored, or in memory until their record is written.
+    pub fn contains_certified_blocks(&self) -> bool {
+        let complete_height = self.recent.lock().complete_height;
+        self.store.contains_prefix(complete_height)
     }
 
     /// Returns the height up to which every record was stored.
@@ -109,6 +118,7 @@ impl ResultStore {
         let mut recent = self.recent.lock();
         recent.blocks.push_back((block, block_bytes));
         recent.size_bytes += block_bytes;
+        recent.complete_height = complete_height;
         while (recent.blocks.len() > MAX_RECENT_BLOCKS || recent.size_bytes > MAX_RECENT_BYTES)
             && let Some((_, evicted_bytes)) = recent
                 .blocks

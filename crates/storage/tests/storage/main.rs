@@ -11,6 +11,7 @@ mod quarantine;
 mod rebuild;
 mod record_log;
 mod restored_segments;
+mod result_store;
 mod snapshots;
 mod store_checks;
 mod store_requests;
