@@ -8,6 +8,6 @@
 
 **Fix.** A read first runs without the store. If it needs the store, it runs again on the threads `api-store-N`, which have a queue of their own. The witness does the same, and a feed page that starts in an evicted block has separate permits. See [the design](../reads-that-need-the-store.md).
 
-**Test.** `reads_that_wait_for_the_store_delay_no_other_read` in crates/api/src/state/read_pool.rs.
+**Test.** `reads_that_wait_for_the_store_delay_no_other_read` in crates/api/src/state/read_pool.rs. On real processes, `lookups_that_wait_for_the_store_delay_no_balance` in crates/cli/tests/tiering_cases requires a balance and a payment to complete while the store blocks the lookups' reads.
 
 **Cost.** A read that misses the store's cache repeats its local part. A node with a store has `2 × api_threads` more threads.

@@ -1,4 +1,6 @@
-//! The limits of a node whose store is down, or whose index has a volume of its own.
+//! The limits of a node whose store is slow or down, or whose index has a volume of its own.
+
+mod mock_s3;
 
 use std::fs;
 use std::path::Path;
@@ -8,8 +10,9 @@ use std::time::Duration;
 use vatrena_node::operator::FindingCode;
 use vatrena_node::store::StoreConfig;
 
+use self::mock_s3::MockS3;
 use crate::harness::{Process, Signal, cluster::Cluster, wait_until};
-use crate::{FIRST, configure_stores, initialize_stores, wait_for_finding};
+use crate::{FIRST, configure_stores, initialize_stores, pay_until_evicted, wait_for_finding};
 
 fn create_with_directories(validator_count: u16) -> Cluster {
     let cluster = Cluster::create_stopped(validator_count);
@@ -33,6 +36,57 @@ fn measure_tree_bytes(path: &Path) -> u64 {
             512 * std::os::unix::fs::MetadataExt::blocks(&metadata)
         }),
     }
+}
+
+#[test]
+fn lookups_that_wait_for_the_store_delay_no_balance() {
+    const LOOKUP_COUNT: usize = 8;
+    /// The number of threads that serve local reads if `api_threads` is 1.
+    const READ_THREAD_COUNT: usize = 2;
+    const LOOKUP: &str = "lookup --payer alice --reference RENT";
+    let (mut cluster, store) = (Cluster::create_stopped(1), MockS3::start_server());
+    let credentials = "access_key_id = 'node'\nsecret_access_key = 'secret'";
+    fs::write(cluster.get_path("s3.toml"), credentials).unwrap();
+    let template = StoreConfig {
+        location: "s3://ledger/".into(),
+        endpoint: Some(store.endpoint.clone()),
+        credentials_file: Some("../s3.toml".into()),
+        ..StoreConfig::default()
+    };
+    configure_stores(&cluster, &template);
+    initialize_stores(&cluster);
+    cluster.edit_config(FIRST, |config| {
+        (config.api_threads, config.batch_cache_mib) = (1, 1);
+    });
+    cluster.start_validators();
+    cluster
+        .run_command("pay --from alice --to bob --amount 1 --reference RENT")
+        .assert_exit(0);
+    pay_until_evicted(&mut cluster);
+
+    store.block_segment_reads();
+    let mut lookups = Vec::new();
+    // The node cancels a read after 10 s. An attempt during which that happens proves nothing, and another follows. If
+    // the lookups occupied the read threads, a balance could complete only after a cancellation.
+    wait_until(
+        "a balance and a payment complete while the same reads of the store stay blocked",
+        || {
+            lookups.retain_mut(Process::is_running);
+            lookups.resize_with(LOOKUP_COUNT, || {
+                Process::spawn_command(&cluster.get_path(""), LOOKUP)
+            });
+            let blocked_ids = store.list_blocked_request_ids();
+            blocked_ids.len() >= READ_THREAD_COUNT
+                && ["balance bob", "pay --from alice --to bob --amount 1"]
+                    .iter()
+                    .all(|command| cluster.run_command(command).exit_code == Some(0))
+                && blocked_ids.is_subset(&store.list_blocked_request_ids())
+        },
+    );
+    store.unblock_reads();
+    wait_until("the lookup of the evicted payment succeeds", || {
+        cluster.run_command(LOOKUP).exit_code == Some(0)
+    });
 }
 
 #[test]
