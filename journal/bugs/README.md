@@ -21,7 +21,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 27 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 49 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 62 |
-| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 35 |
+| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 36 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
 | [Other and unknown causes](#other-and-unknown-causes) | 16 |
 
@@ -778,6 +778,7 @@ See [the lease](../freshness-lease.md).
 - [A follower without a block named a leader](bug-follower-names-leader-of-view-zero.md)
 - [Every change raised a fork alarm](bug-fork-alarm-at-change.md)
 - [The gateway's `/ready` failed common probes](bug-gateway-readiness-probe-forms.md)
+- [Under load, a healthy validator reported an incomplete log](bug-healthy-validator-reports-incomplete-log.md)
 - [A validator with a hung batch volume counted as correct](bug-hung-batch-volume-not-counted.md)
 - [A validator with a hung write-ahead log was healthy](bug-hung-wal-reported-healthy.md)
 - [`--check-stop` passed while another validator rebuilt its id index](bug-index-rebuild-is-not-counted-as-a-fault.md)
