@@ -39,6 +39,8 @@ The model checker has no recoveries, so it says nothing about this rule.
 - **A peer that was absent before the interruption is one of the f faulty validators.** So each such peer replaces one of the f + 1 current answers. With an odd n, one earlier crash thus ends the halt, whenever the others went silent.
 - **A committee of three needs no time to reconnect.** That condition excludes a stalled peer's recovery with the answer of a third correct validator. If the only responder is faulty, there is none.
 
+The first case was reverted, since it [forked the chain](bug-suspended-peer-hangs-up-and-forks-chain.md). The rest of this record describes the code with it.
+
 These scenarios of the simulator passed, with pauses of up to four times `startup_timeout_ms`, and Byzantine twins. So did 4,000 generated seeds from 1,400,000,000, and 1,000 with a change from 1,410,000,000.
 
 | Validators | Byzantine | Crashes | Seeds | Recoveries with f current answers that a new case ended |
@@ -65,4 +67,4 @@ The same two runs show that [one wait of 66 s](bug-finality-exceeds-a-second.md)
 **Workaround.** Restart the hung validator, or keep the other from stalling for 66 s.
 
 **Tests.** `crates/consensus/tests/cluster/known_issues.rs` has five whose names begin with `repeated_stalls`. The expected failures are those `whose_peer_fell_silent_during_the_first` and `whose_two_peers_fell_silent_at_the_first`.
-`an_absent_peer_makes_up_for_one_current_answer_while_it_stays_absent` has the conditions of the first case.
+Since the revert, so is the one that ends with `with_an_absent_peer`.

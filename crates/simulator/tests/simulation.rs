@@ -167,7 +167,7 @@ fn alternating_long_stalls_fork_only_with_a_short_timeout_for_the_recovery() {
     assert!(finds_fork(|seed| build(seed, &[RemovedRule::StallTimeout])));
 }
 
-/// S4: a crashed validator counts as one of the f faults, so f current answers end a recovery.
+/// S4: a recovery does not wait for the crashed validator.
 #[test]
 fn long_stalls_beside_a_crashed_validator_and_a_twin_cause_no_fork() {
     assert_seeds_pass(0..12, &[Mark::StallOutlastedStartupTimeout], |seed| {

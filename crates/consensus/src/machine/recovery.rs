@@ -22,6 +22,8 @@ pub(super) struct Recovery {
     pub follows_entry: bool,
     pub nonce: u64,
     started_at: Duration,
+    /// Since then, no own stalls have kept a running peer from reconnecting.
+    reachable_since: Duration,
     /// By then, a connection that is still open has delivered what waited in its sender's kernel.
     drained_at: Duration,
     next_request_at: Duration,
@@ -52,6 +54,7 @@ impl Recovery {
             follows_entry: false,
             nonce,
             started_at: now,
+            reachable_since: now,
             drained_at: now,
             next_request_at: Duration::ZERO,
             expected_peers,
@@ -173,6 +176,20 @@ impl Consensus {
         self.restart_recovery(interrupted_at, expected_peers, drain_time);
     }
 
+    /// S4: stalls that are each too short for an interruption can together keep a running peer from reconnecting, so
+    /// the silence of a peer counts anew after them. `previous_time` is that of the previous input.
+    pub(super) fn renew_presence_after_stalls(&mut self, previous_time: Duration) {
+        let (clock, window) = (&self.clock, self.settings.startup_timeout);
+        if !clock.get_stalled_time(previous_time).is_zero()
+            && clock.get_stalled_time(clock.now.saturating_sub(window)) >= window / 2
+        {
+            self.peers.renew_presence(previous_time, clock.now);
+            if let Some(recovery) = &mut self.recovery {
+                recovery.reachable_since = clock.now;
+            }
+        }
+    }
+
     pub(super) fn restart_recovery(
         &mut self,
         interrupted_at: Duration,
@@ -233,25 +250,8 @@ impl Consensus {
         }
     }
 
-    /// S4: returns whether one of the current answers is from a correct peer.
-    fn has_correct_answer(&self, recovery: &Recovery) -> bool {
-        // A peer that has been absent since before the interruption is one of the faulty ones.
-        let mut absent_peers = (self.committee.get_voters())
-            .subtract(&recovery.expected_peers.union(&recovery.responders))
-            .subtract(&self.peers.list_present(recovery.started_at));
-        absent_peers.remove(self.index);
-        let absent_count = match !recovery.is_startup && self.committee.has_version_3() {
-            true => absent_peers.len(),
-            false => 0,
-        };
-        let current_count = recovery.current_responders.len();
-        current_count > 0 && current_count + absent_count > self.settings.fault_limit
-    }
-
     fn has_sufficient_answers(&mut self) -> bool {
         let is_joining = self.is_joining();
-        let has_correct_answer =
-            (self.recovery.as_ref()).is_some_and(|recovery| self.has_correct_answer(recovery));
         let (settings, clock) = (&self.settings, &mut self.clock);
         let Some(recovery) = &self.recovery else {
             return false;
@@ -262,6 +262,7 @@ impl Consensus {
         if recovery.responders.contains_all(&recovery.expected_peers) {
             return true;
         }
+        let has_correct_answer = recovery.current_responders.len() > settings.fault_limit;
         if recovery.is_startup && recovery.responders.contains_all(&recovery.lost_peers) {
             return (has_correct_answer && !is_joining)
                 || clock.has_expired(recovery.started_at + settings.startup_timeout);
@@ -284,7 +285,7 @@ impl Consensus {
             // A missing peer that is correct is in a long stall by then, and will recover as well.
             recovery.started_at + settings.get_reconnection_timeout()
         } else {
-            recovery.started_at + settings.get_absence_timeout()
+            recovery.reachable_since + settings.get_absence_timeout()
         })
     }
 

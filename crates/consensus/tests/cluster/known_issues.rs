@@ -96,8 +96,9 @@ fn repeated_stalls_do_not_halt_a_network_whose_peer_fell_silent_at_the_first() {
     assert_finality_between_interruptions(&[Some(1_000)]);
 }
 
-/// S4: the absent peer is one of the f faulty ones, so one of f current answers is from a correct peer.
+/// S4: absence does not prove that the peer is one of the f faulty ones, so f current answers do not suffice.
 #[test]
+#[should_panic(expected = "no block was finalized between the interruptions")]
 fn repeated_stalls_do_not_halt_a_network_with_an_absent_peer() {
     assert_finality_between_interruptions(&[Some(100_000), None]);
 }

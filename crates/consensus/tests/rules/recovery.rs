@@ -64,6 +64,41 @@ fn a_recovery_waits_for_peers_that_fell_silent_before_it_but_not_for_crashed_one
     }
 }
 
+fn apply_short_stalls(subject: &mut Subject, stall_count: usize) {
+    for _ in 0..stall_count {
+        subject.skip_time(700);
+        subject.apply_input(Input::Tick);
+    }
+}
+
+#[test]
+fn short_stalls_that_may_have_prevented_a_reconnection_restart_the_longest_wait() {
+    let mut subject = interrupt_after_downtime(0);
+    receive_answers(&mut subject, 3, StateSource::Current);
+    subject.advance_time(58_000);
+    apply_short_stalls(&mut subject, 8);
+    assert_eq!(measure_recovery_s(&mut subject), Some(66));
+}
+
+/// The peers may have run during the own stalls, of which none is an interruption, and then have stalled again.
+#[test]
+fn short_stalls_that_may_have_prevented_a_reconnection_restart_the_silence_of_a_peer() {
+    for (silence_ms, stall_count, expected_s) in [(58_000, 8, 66), (58_000, 2, 0), (67_000, 8, 0)] {
+        let (mut subject, _) = propose_first_block();
+        disconnect_peers(&mut subject, false);
+        subject.advance_time(silence_ms);
+        apply_short_stalls(&mut subject, stall_count);
+        subject.advance_time(10_000);
+        subject.apply_input(Input::InputInterrupted);
+        receive_answers(&mut subject, 3, StateSource::Stored);
+        assert_eq!(
+            measure_recovery_s(&mut subject),
+            Some(expected_s),
+            "silence_ms = {silence_ms}, stall_count = {stall_count}"
+        );
+    }
+}
+
 /// Returns a validator whose last three peers were disconnected for `downtime_ms` before an interruption.
 fn interrupt_after_downtime(downtime_ms: u64) -> Subject {
     let (mut subject, _) = propose_first_block();
@@ -87,29 +122,21 @@ fn f_current_answers_end_a_recovery_early_if_the_other_peers_had_the_time_to_rec
     }
 }
 
-/// Of the last three peers, one has crashed before the interruption, and the others are disconnected after it.
+/// Of the last three peers, one has closed its connection before the interruption, and the others are disconnected
+/// after it. The first may be correct, so all three responders may be faulty.
 #[test]
-fn an_absent_peer_makes_up_for_one_current_answer_while_it_stays_absent() {
-    for (source, reconnects, expected_s) in [
-        (StateSource::Current, false, 5),
-        (StateSource::Stored, false, 66),
-        (StateSource::Current, true, 66),
-    ] {
-        let (mut subject, _) = propose_first_block();
-        let peer = subject.list_peers()[5];
+fn an_absent_peer_makes_up_for_no_current_answer() {
+    let (mut subject, _) = propose_first_block();
+    let peer = subject.list_peers()[5];
+    subject.apply_input(Input::Disconnected(peer));
+    subject.apply_input(Input::ClosedByPeer(peer));
+    subject.apply_input(Input::InputInterrupted);
+    for &peer in &subject.list_peers()[3..5] {
         subject.apply_input(Input::Disconnected(peer));
-        subject.apply_input(Input::ClosedByPeer(peer));
-        subject.apply_input(Input::InputInterrupted);
-        if reconnects {
-            subject.apply_input(Input::Connected(peer));
-        }
-        for &peer in &subject.list_peers()[3..5 + usize::from(reconnects)] {
-            subject.apply_input(Input::Disconnected(peer));
-        }
-        receive_answers(&mut subject, 3, source);
-        assert_eq!(measure_recovery_s(&mut subject), Some(expected_s));
-        assert_eq!(subject.machine.get_status().phase, Phase::Abstaining);
     }
+    receive_answers(&mut subject, 3, StateSource::Current);
+    assert_eq!(measure_recovery_s(&mut subject), Some(66));
+    assert_eq!(subject.machine.get_status().phase, Phase::Abstaining);
 }
 
 /// The peer may have got this validator's answer, and then signed.

@@ -122,6 +122,11 @@ impl Mesh {
                 || (self.peers.iter()).any(|peer| peer.is_window_at_risk(now, &self.shared.config));
             if is_interrupted {
                 self.pending_events.push(Event::InputInterrupted);
+                // A suspended host drops its input, so the silence proves nothing. A peer takes a closed connection
+                // for a crash (S4).
+                for connection in self.peers.iter_mut().flat_map(|peer| &mut peer.connection) {
+                    connection.last_received_at = now;
+                }
             }
         }
         now

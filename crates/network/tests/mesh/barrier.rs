@@ -422,3 +422,23 @@ fn lower_idle_timeout_counts_from_the_reconfiguration() {
     poll_until(&mut nodes[..1], |nodes| !nodes[0].mesh.is_connected(1));
     assert!(started_at.elapsed() >= idle_timeout);
 }
+
+/// A suspended host drops its input, which the peer retransmits only later. If this node closed the connection, the
+/// peer would conclude that it has crashed.
+#[test]
+fn idle_timeout_counts_from_the_end_of_an_interrupting_stall() {
+    let mut nodes = start_control_nodes(|_| {});
+    let idle_timeout = Duration::from_millis(600);
+    poll_for(&mut nodes[..1], idle_timeout / 2);
+    let config = MeshConfig {
+        plane: Plane::Control,
+        idle_timeout,
+        stall_threshold: Some(idle_timeout / 2),
+        ..create_config(0, &[])
+    };
+    nodes[0].mesh.reconfigure(config).unwrap();
+    sleep(2 * idle_timeout);
+    let resumed_at = Instant::now();
+    poll_until(&mut nodes[..1], |nodes| !nodes[0].mesh.is_connected(1));
+    assert!(resumed_at.elapsed() >= idle_timeout);
+}
