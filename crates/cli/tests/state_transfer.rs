@@ -283,12 +283,12 @@ fn results_that_are_deleted_during_a_backfill_are_fetched_again() {
 
 /// Stops the node, and flips a bit in a result record below both of its snapshots. That record is after the last
 /// checkpoint of its store, so the next start skips it.
-fn corrupt_result_record(cluster: &mut Cluster, name: &str) {
+fn corrupt_result_record(cluster: &mut Cluster, name: &str, height: Height) {
     cluster.stop_node(name, Signal::TERM);
     let directory = NodeDirectory(cluster.get_path(name)).get_results_directory();
     let record = HeightStore::open_read_only(&directory)
         .unwrap()
-        .get_record(Height(2));
+        .get_record(height);
     let record = record.unwrap().unwrap();
     let path = directory.join("segments/0000000000.segment");
     let mut contents = fs::read(&path).unwrap();
@@ -303,7 +303,7 @@ fn corrupt_result_record(cluster: &mut Cluster, name: &str) {
 fn restart_resumes_at_the_snapshot_above_a_corrupt_result_record() {
     let mut cluster = Cluster::create_stopped(3);
     start_with_history(&mut cluster);
-    corrupt_result_record(&mut cluster, WIPED);
+    corrupt_result_record(&mut cluster, WIPED, Height(2));
     cluster.start_node(WIPED);
     let mut read_output = || cluster.processes.get_mut(WIPED).unwrap().read_output();
     wait_until("execution resumes", || {
@@ -322,9 +322,30 @@ fn result_record_that_is_corrupt_on_every_node_is_computed_again() {
     let mut cluster = Cluster::create_stopped(3);
     start_with_history(&mut cluster);
     for name in cluster.list_validators() {
-        corrupt_result_record(&mut cluster, &name);
+        corrupt_result_record(&mut cluster, &name, Height(2));
     }
     cluster.start_validators();
     let pay = "pay --from alice --to member-0.EUR --amount 7 --reference NEW --timeout 100";
     cluster.run_command(pay).assert_exit(0);
+}
+
+/// A known issue: a node serves no result record while it waits for one.
+#[test]
+#[should_panic(expected = "a node has replayed its log")]
+fn nodes_that_each_lack_another_result_record_resume_at_their_snapshots() {
+    let mut cluster = Cluster::create_stopped(3);
+    start_with_history(&mut cluster);
+    let names = cluster.list_validators();
+    for (name, height) in names.iter().zip([2, 3, 3]) {
+        corrupt_result_record(&mut cluster, name, Height(height));
+    }
+    cluster.start_validators();
+    for name in names {
+        let read_output = || cluster.processes[&name].read_output();
+        wait_until("execution resumes", || {
+            read_output().contains("execution resumes")
+        });
+        let is_replaying = read_output().contains("no peer has supplied");
+        assert!(!is_replaying, "a node has replayed its log: {name}");
+    }
 }

@@ -79,6 +79,24 @@ fn a_crash_at_any_write_applies_all_of_a_recovery_or_none() {
     );
 }
 
+/// A known issue: the runs are removed only once, and a run does not name its chain.
+#[test]
+#[should_panic(expected = "a run of the abandoned chain remains")]
+fn index_volume_that_was_unmounted_during_a_recovery_keeps_no_abandoned_run() {
+    let chain = create_chain(0);
+    let disk = create_disk(&chain);
+    commit_recovery(disk.get_path("/data"), &create_plan(&chain)).unwrap();
+    // The volume is mounted before the start.
+    let directory = disk.get_path("/data/feed-index");
+    create_directory(directory.clone()).unwrap();
+    write_atomically(directory.join("9-12-0.run"), b"").unwrap();
+    Node::open(&disk).unwrap();
+    assert!(
+        !directory.join("9-12-0.run").try_exists().unwrap(),
+        "a run of the abandoned chain remains"
+    );
+}
+
 fn remove_checkpoints(disk: &MemoryDisk) {
     for name in STORE_NAMES {
         disk.remove_tree(format!("/data/{name}/checkpoint"))
