@@ -11,16 +11,16 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 98 |
 | [Input was misread](#input-was-misread) | 48 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
-| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 47 |
+| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
 | [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 70 |
-| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 36 |
-| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 29 |
+| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 37 |
+| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 31 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 27 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 49 |
-| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 62 |
+| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 63 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 36 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
 | [Other and unknown causes](#other-and-unknown-causes) | 16 |
@@ -342,6 +342,7 @@ See [protocol versions](../protocol-versions.md).
 - [`recovery apply` succeeds while a volume of the log is not mounted](bug-apply-hides-log-of-unmounted-volume.md)
 - [`apply` accepts a node whose unreported blocks are in its store](bug-apply-ignores-unreported-blocks-in-the-store.md)
 - [`recovery apply` abandons a damaged later segment of a node without a report](bug-apply-ignores-unreported-damaged-segment.md)
+- [`recovery apply` without an index volume keeps the abandoned chain's runs](bug-apply-keeps-index-of-unmounted-volume.md)
 - [`recovery apply` needs the retired `node.key`](bug-apply-needs-retired-key-file.md)
 - [`recovery apply --dir` removes the later changes from an exported genesis file](bug-apply-removes-later-changes.md)
 - [A node did not start after a recovery had abandoned an added member](bug-checkpoint-keeps-abandoned-lane.md)
@@ -494,6 +495,7 @@ See [protocol versions](../protocol-versions.md).
 - [The repair of a corrupt snapshot could stop the node](bug-scan-races-with-snapshot-writer.md)
 - [The scan does not notice a corrupt record header](bug-scan-skips-framing.md)
 - [The scan stopped at thousands of records that no peer could repair](bug-scan-waits-for-unrepairable-records.md)
+- [Nodes that each wait for a damaged result record do not serve each other](bug-skipped-record-replays-log-when-peers-wait.md)
 - [A stale page of the id index passed its checksum](bug-stale-index-page-stops-validator.md)
 - [An empty directory cancelled the state transfer](bug-state-transfer-skipped-after-kill.md)
 - [One flipped bit in the write-ahead log forks the chain](bug-wal-bit-flip-forks-the-chain.md)
@@ -530,6 +532,8 @@ See [the lease](../freshness-lease.md).
 - [With `min_clock_skew_ms`, a revoked credential read after `credential revoke` had returned](bug-revoked-credential-reads-with-timing-bound.md)
 - [A minority omitted payments from a `read-own` log](bug-scoped-log-witness-count.md)
 - [Balances, statements and payment files failed on slow bulk links](bug-slow-bulk-stops-balance-reads.md)
+- [A correct peer became absent across an own short stall, and the chain forked](bug-stalled-peer-counted-as-fault-forks-chain.md)
+- [A correct peer that closed a connection after its suspension counted as a fault, and the chain forked](bug-suspended-peer-hangs-up-and-forks-chain.md)
 - [One validator selected the member of a payer](bug-validator-selects-payers-member.md)
 
 ## Wall clocks and block timestamps were assumed to agree
@@ -759,6 +763,7 @@ See [the lease](../freshness-lease.md).
 - [A validator on a slow link stayed half a minute behind](bug-slow-link-never-catches-up.md)
 - [An honest minority with slow links throttles the ledger](bug-slow-minority-throttles-ledger.md)
 - [With under 8 validators and f down, commits waited for a catch-up](bug-small-committee-waits-for-catch-up.md)
+- [After one outage, distant correct validators hold the starvation share at its minimum](bug-starvation-share-never-recovers.md)
 - [An overloaded network keeps itself overloaded with state requests](bug-state-request-storm.md)
 - [A state transfer never ended if it had to wait for offers and snapshots were frequent](bug-state-transfer-stale-offers.md)
 - [Unauthenticated connections can delay a peer's connection](bug-strangers-delay-reconnection.md)
