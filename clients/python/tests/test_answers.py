@@ -198,6 +198,38 @@ def test_expired_transaction_renews_its_ids(
     assert balance == 1_000_001
 
 
+@pytest.mark.xfail(
+    strict=True, raises=WithheldError, reason="the ledger does not know who has submitted it"
+)
+def test_the_payees_member_cannot_renew_an_id_with_an_expired_transaction(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, reference="1001")
+    genesis_path = tmp_path / "genesis.toml"
+    advance_to_day = create_clock(binary, tmp_path, monkeypatch)
+    with (
+        run_devnet(binary, tmp_path, 2, ("--id-retention-days=2",)),
+        Client(genesis_path) as client,
+    ):
+        signed = send_payment(client, tmp_path, "1", details, first_date).receipt.transaction
+        issue = "credential issue payee --member=member-1 --scope=submit,read-own"
+        subprocess.run([binary, *issue.split()], cwd=tmp_path, check=True)
+    for day in (2, 3):
+        advance_to_day(day)
+        confirmation = [binary, "member", "confirm-clock", "--dir=validator-1"]
+        subprocess.run(confirmation, cwd=tmp_path, check=True)
+        with (
+            run_devnet(binary, tmp_path, 2),
+            Client(genesis_path, credential=tmp_path / "payee.pem") as payee_client,
+            Client(genesis_path) as client,
+        ):
+            if day == 2:
+                payee_client.submit_transactions([signed])
+            else:
+                later_date = first_date + timedelta(days=day)
+                assert send_payment(client, tmp_path, "2", details, later_date).is_settled
+
+
 def test_an_expired_receipt_does_not_get_a_future_payment_sent(
     binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -30,7 +30,7 @@ from vatrena.status import (
     compute_status,
     compute_stored_status,
 )
-from vatrena.transaction import ReserveId
+from vatrena.transaction import Issue, ReserveId
 
 VECTORS = json.loads((REPOSITORY / "test-vectors/payment-status.json").read_text())
 STATUS_NAMES = {Outcome.SETTLED: "settled", Outcome.VOIDED: "voided", Outcome.ID_USED: "duplicate"}
@@ -103,3 +103,13 @@ def test_claim_of_an_earlier_release_lasts_two_retention_periods() -> None:
     receipt = next(receipt for receipt in receipts if receipt.transaction.has_legacy_ids)
     first_day = receipt.transaction.business_date or EPOCH
     assert compute_claim_date(receipt, 3) == first_day + timedelta(days=8)
+
+
+@pytest.mark.parametrize("key_suffix", ["", ":" + "cd" * 32])
+def test_an_issue_with_another_approval_is_a_repetition(key_suffix: str) -> None:
+    template = decode_transaction(0)
+    issue = replace(template, body=replace(template.body, operation=Issue("alice", 1_000)))
+    first = replace(issue, remittance=f"approval:1:{'ab' * 64}{key_suffix}".encode())
+    repetition = replace(issue, remittance=f"approval:2:{'ef' * 64}".encode())
+    assert repetition.has_same_instruction(first)
+    assert not replace(issue, remittance=first.remittance + b":").has_same_instruction(first)

@@ -199,4 +199,15 @@ mod tests {
             .unwrap();
         rows.add_memory(MAX_ROW_MEMORY_BYTES).unwrap_err();
     }
+
+    #[test]
+    #[should_panic(expected = "bytes of memory")]
+    fn memory_limit_admits_the_largest_row_count_with_forwarded_columns() {
+        let text = "payer,payee,amount,payment_id,description,purpose,invoice\n\
+                    alice,bob,0.01,INV-0000001,rent,SALA,I-1";
+        let file = PaymentFile::parse(text.into(), &ReadOptions::default()).unwrap();
+        RowList::default()
+            .add_memory(MAX_ROW_COUNT * file.rows[0].estimate_memory_bytes())
+            .unwrap();
+    }
 }

@@ -38,7 +38,7 @@ from .payment import (
 MAX_TRANSACTION_BYTES = 65_536
 MAX_FOLLOW_UP_BYTES = MAX_TRANSACTION_BYTES + 4_096
 """The limit of a transaction with an original."""
-_APPROVAL_PATTERN = re.compile(rb"approval:[0-9]+:[0-9a-fA-F]{128}")
+_APPROVAL_PATTERN = re.compile(rb"approval:[0-9]+:[0-9a-fA-F]{128}(:[0-9a-f]{64})?")
 
 _DATED_VERSION = 5
 _ID_VERSION = 6
