@@ -117,8 +117,9 @@ impl<'a, Keys: KeySource> AccountReader<'a, Keys> {
             if !self.own_accounts.contains(&name) {
                 return Ok(Err(PayerError::Unreadable));
             }
-            // Any other unreadable payer whose key is here points to a wrong credential.
-            if !needs_sequences
+            // Any other unreadable payer whose key is here points to a wrong credential. Only the account
+            // shows the sequences under which release 0.1.0 has paid a file.
+            if !legacy::is_first_release_network(self.get_genesis())
                 && let Some((account, key)) = self.key_source.assume_payer(name, currency).await?
             {
                 return Ok(Payer::from_account(self.get_genesis(), &account)

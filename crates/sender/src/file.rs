@@ -3,12 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use vatrena_client::Settled;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::{PaymentFile, Problems, ReasonCode};
 use vatrena_payments::{
-    Accounts, Binding, FileOptions, NamedRows, Plan, PlannedRow, RowsMarker, legacy,
+    Accounts, Binding, FileOptions, NamedRows, Payment, Plan, PlannedRow, RowsMarker, Transfer,
+    legacy,
 };
-use vatrena_types::AccountId;
+use vatrena_types::{AccountId, Claim};
 
 use crate::accounts::AccountReader;
 use crate::sender::MAX_READS_IN_FLIGHT;
@@ -207,7 +209,7 @@ impl Sender {
             self.bind_file(binding, plan, reader, is_read_only).await?;
             binding.identify_rows(plan)?;
         }
-        self.look_up_used_sequences(plan, &reader.accounts, binding.as_ref())
+        self.look_up_used_sequences(plan, reader, binding.as_ref())
             .await?;
         let is_invalid = |row: &PlannedRow| !row.refusals.is_empty() && row.payment.has_ids();
         self.look_up_rows(plan, &reader.keys, is_dry_run, is_invalid)
@@ -227,28 +229,33 @@ impl Sender {
     async fn look_up_used_sequences(
         &self,
         plan: &mut Plan,
-        accounts: &Accounts,
+        reader: &AccountReader<'_, impl KeySource>,
         binding: Option<&Binding<'_>>,
     ) -> Result<()> {
-        let used_sequences =
-            Vec::from_iter(plan.rows.iter().enumerate().filter_map(|(index, row)| {
-                let (payer, sequence) = (row.payment.transfer?.payer, row.payment.sequence?);
-                accounts
-                    .find_payer(payer)?
-                    .used_sequences
-                    .contains_sequence(sequence)
-                    .then_some((index, payer, sequence))
-            }));
-        let look_up_sequence = |(index, payer, sequence)| async move {
-            (index, self.client.get_settlement(payer, sequence).await)
+        let group = self.client.get_group();
+        let candidates = Vec::from_iter(plan.rows.iter().enumerate().filter_map(|(index, row)| {
+            let (transfer, sequence) = (row.payment.transfer?, row.payment.sequence?);
+            let payer = reader.accounts.find_payer(transfer.payer)?;
+            // The used sequences of an unreadable payer are unknown, so each is looked up with its key.
+            let key =
+                (reader.keys.get(&transfer.payer)).filter(|_| !group.can_read_member(payer.member));
+            (key.is_some() || payer.used_sequences.contains_sequence(sequence))
+                .then_some((index, transfer, sequence, key))
+        }));
+        let look_up_sequence = |(index, transfer, sequence, key): (_, _, _, Option<_>)| async move {
+            let result = self.look_up_sequence(transfer, sequence, key).await;
+            (index, key.is_none(), result)
         };
-        let mut lookups = stream::iter(used_sequences)
+        let mut lookups = stream::iter(candidates)
             .map(look_up_sequence)
             .buffer_unordered(MAX_READS_IN_FLIGHT);
         let (genesis, mut problems) = (self.get_genesis(), Problems::default());
-        while let Some((index, result)) = lookups.next().await {
+        while let Some((index, is_used, result)) = lookups.next().await {
             let row: &mut PlannedRow = &mut plan.rows[index];
             let settled = result?;
+            if settled.is_none() && !is_used {
+                continue;
+            }
             if let Err(error) =
                 row.check_sequence_holder(settled.as_ref().map(|settled| &settled.receipt), genesis)
             {
@@ -263,6 +270,32 @@ impl Sender {
         problems
             .into_result()
             .context("a sequence identifies one payment for ever")
+    }
+
+    /// Looks up `sequence` of the payer of `transfer`. Its `key` authorizes that, if the credential does not.
+    async fn look_up_sequence(
+        &self,
+        transfer: Transfer,
+        sequence: u64,
+        key: Option<&SigningKey>,
+    ) -> Result<Option<Settled>, SendError> {
+        let payer = transfer.payer;
+        let Some(key) = key else {
+            return Ok(self.client.get_settlement(payer, sequence).await?);
+        };
+        let cancellation = Payment {
+            transfer: Some(Transfer {
+                payee: payer,
+                amount: 0,
+                ..transfer
+            }),
+            sequence: Some(sequence),
+            ..Payment::default()
+        };
+        // It has expired, so it can have no effect.
+        let key_proof = cancellation.sign_payment(self.create_attempt(0), key)?;
+        let claim = Claim::Sequence { payer, sequence };
+        Ok(self.look_up_claim(claim, None, Some(&key_proof)).await?)
     }
 
     /// Looks up the status of each undecided row that `is_selected`. A row that the credential cannot read stays undecided.
