@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
@@ -28,9 +28,8 @@ pub(crate) type LastRead = Mutex<Option<(Instant, Result<Arc<AccountSnapshot>, S
 
 pub struct AccountSnapshot {
     pub directory: Directory,
-    /// The bank's settlement accounts that exist.
+    /// The bank's settlement accounts that exist. Never empty.
     pub payers: HashMap<AccountId, Payer>,
-    /// Never empty.
     keys: BTreeMap<AccountId, Signer>,
     /// It includes every block that was committed by then.
     pub read_at: Instant,
@@ -73,9 +72,11 @@ impl AccountSnapshot {
             .filter_map(|(account, payer)| Some((*account, payer.key_error.as_deref()?)))
     }
 
-    /// Returns the account that claims the ids of invalid transactions.
-    pub fn get_void_signer(&self) -> AccountId {
-        *self.keys.keys().next().expect("a snapshot has a key")
+    /// Returns the account that claims the ids of invalid transactions. Fails if the gateway can sign for none.
+    pub fn get_void_signer(&self) -> Result<AccountId, HttpError> {
+        let account = (self.keys.keys().next()).or_else(|| self.payers.keys().min());
+        let account = *account.expect("a snapshot has a settlement account");
+        self.get_key(account).map(|_| account)
     }
 }
 
@@ -167,13 +168,10 @@ impl Gateway {
                 snapshot.payers.insert(account.id, payer);
             }
         }
-        if snapshot.keys.is_empty() {
-            let cause = snapshot
-                .payers
-                .into_values()
-                .find_map(|payer| payer.key_error);
-            bail!(cause.unwrap_or_else(|| format!("{name} has no settlement account")));
-        }
+        ensure!(
+            !snapshot.payers.is_empty(),
+            "{name} has no settlement account"
+        );
         Ok(snapshot)
     }
 

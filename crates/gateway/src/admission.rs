@@ -1,4 +1,5 @@
-//! The limits on the rate and on the memory of requests. A request beyond one is refused at once.
+//! The limits on the rate and on the memory of requests. A request beyond one is refused at once, but an
+//! admitted transaction waits for the memory of its original.
 
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_payment_file::MessageType;
+use vatrena_types::MAX_TRANSACTION_BYTES;
 
 use crate::GatewayConfig;
 use crate::error::HttpError;
@@ -28,12 +30,25 @@ pub struct Admission {
     /// Payments wait for other banks' answers, so they must not crowd out this bank's own.
     other_messages: Class,
     automatic_rejections: Class,
+    /// The payments that returns, recalls and refusals carry. A message does not show their sizes.
+    originals: Semaphore,
     created_at: Instant,
 }
 
 struct Class {
     bytes: Semaphore,
     rate: Mutex<RateLimiter>,
+}
+
+/// Accounts for the copies of one original.
+pub struct OriginalPermit<'a>(SemaphorePermit<'a>);
+
+impl OriginalPermit<'_> {
+    /// Releases what an original of `size_bytes` does not need.
+    pub fn shrink_to_size(&mut self, size_bytes: usize) {
+        let excess_bytes = (self.0.num_permits()).saturating_sub(TEXT_COPY_COUNT * size_bytes);
+        drop(self.0.split(excess_bytes));
+    }
 }
 
 impl Admission {
@@ -48,7 +63,8 @@ impl Admission {
             rate: RateLimiter::new(limit).into(),
         };
         Self {
-            bodies: Semaphore::new(buffer_bytes / 4),
+            bodies: Semaphore::new(buffer_bytes / 8),
+            originals: Semaphore::new(buffer_bytes / 8),
             payments: create_class(buffer_bytes / 2),
             other_messages: create_class(buffer_bytes / 4),
             automatic_rejections: Class {
@@ -74,6 +90,14 @@ impl Admission {
             _ => &self.other_messages,
         };
         self.admit_transactions(class, transaction_count, size_bytes)
+    }
+
+    /// Waits until an original of the largest size fits. A refusal would meet every resending of a message whose
+    /// originals exceed the whole share.
+    pub async fn reserve_original(&self) -> OriginalPermit<'_> {
+        let size_bytes = (TEXT_COPY_COUNT * MAX_TRANSACTION_BYTES) as u32;
+        let permit = self.originals.acquire_many(size_bytes).await;
+        OriginalPermit(permit.expect("the semaphore is never closed"))
     }
 
     /// Returns `None` if the payment must be left to time out.
@@ -109,7 +133,26 @@ fn reserve_bytes(pool: &Semaphore, size_bytes: usize) -> Result<SemaphorePermit<
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+
+    #[test]
+    fn originals_in_progress_are_bounded_by_their_sizes() {
+        let admission = Admission::new(&GatewayConfig {
+            buffer_mib: 128,
+            ..GatewayConfig::default()
+        });
+        // The share is 16 MiB, and the last reservation needs 256 KiB of it.
+        for (size_bytes, expected_count) in [(MAX_TRANSACTION_BYTES, 64), (1 << 10, 4_033)] {
+            let permits = Vec::from_iter(std::iter::from_fn(|| {
+                let mut permit = admission.reserve_original().now_or_never()?;
+                permit.shrink_to_size(size_bytes);
+                Some(permit)
+            }));
+            assert_eq!(permits.len(), expected_count);
+        }
+    }
 
     #[test]
     fn automatic_rejections_have_a_small_limit_of_their_own() {

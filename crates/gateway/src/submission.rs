@@ -125,7 +125,7 @@ impl Submission<'_> {
                     is_unpaid_before_upgrade: self.gateway.config.unpaid_before_upgrade,
                     ..FileOptions::default()
                 };
-                let accounts = (&self.snapshot.payers, self.snapshot.get_void_signer());
+                let accounts = (&self.snapshot.payers, self.snapshot.get_void_signer()?);
                 (self.agent.plan_transfers(file, accounts, options)).map(RequestPlan::Transfers)
             }
             Request::References(mut message) => {
@@ -331,6 +331,7 @@ impl Submission<'_> {
         inquiry: &Inquiry,
         fields: &FollowUpFields,
     ) -> Result<TransferStatus, HttpError> {
+        let mut permit = self.gateway.admission.reserve_original().await;
         let original = self
             .select_payment(inquiry)
             .await?
@@ -339,12 +340,15 @@ impl Submission<'_> {
             message_type,
             (inquiry, fields),
             original,
-            self.snapshot.get_void_signer(),
+            self.snapshot.get_void_signer()?,
         );
         // As for an answer, the plaintext is not kept while the transaction settles.
+        let mut original_bytes = 0;
         if let Some(original) = &mut row.payment.details.original {
             original.transaction = original.transaction.copy_undecoded();
+            original_bytes = original.transaction.get_bytes().len();
         }
+        permit.shrink_to_size(original_bytes);
         let resent_row = match row.signer {
             Some(_) => {
                 let decision = self.decide_row(&mut row).await?;

@@ -39,3 +39,38 @@ async fn a_gateway_that_lacks_the_key_of_one_settlement_account_is_not_ready() {
     let response = read_path("/ready").await;
     panic!("the gateway is ready without the key of member-0.USD: {response:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_loses_its_only_key_names_the_account_and_recovers() {
+    let devnet = Devnet::start_with_options(tempfile::tempdir().unwrap(), 3, "--gateways");
+    let hub = Hub::open_connection(&devnet, 0).await;
+    let output = devnet.run_command("key generate next.key").assert_exit(0);
+    let public_key = output.stdout.trim();
+    let rotation = format!("account rotate-key member-0.EUR --public-key {public_key}");
+    devnet.run_command(&rotation).assert_exit(0);
+
+    let wait_for_response = async |path, body: Option<&str>, expected: (u16, &str)| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let response = (hub.client.send_request(path, body.map(Into::into)).await).unwrap();
+            if response.0 == expected.0 && response.1.contains(expected.1) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{path}: {response:?}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let refusal = (503, "cannot sign for member-0.EUR");
+    wait_for_response("/ready", None, refusal).await;
+    let payment = format_payment("T-1", "1.00", false);
+    wait_for_response("/v1/messages", Some(&payment), refusal).await;
+
+    let directory = devnet.get_directory();
+    std::fs::rename(
+        directory.join("next.key"),
+        directory.join("keys/member-0.EUR.key"),
+    )
+    .unwrap();
+    wait_for_response("/ready", None, (200, "")).await;
+    assert_eq!(hub.post_message(&payment).await, "ACSC");
+}
