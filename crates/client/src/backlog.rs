@@ -18,6 +18,9 @@ use vatrena_types::{Operation, Transaction};
 
 use crate::context::GroupContext;
 
+/// Exceeds the start time of every submission.
+const PROMPTED_PRIORITY_OFFSET: Duration = Duration::from_secs(1 << 40);
+
 #[derive(Default)]
 pub(crate) struct Backlog {
     entries: Mutex<vatrena_load_control::Backlog<oneshot::Sender<()>>>,
@@ -31,8 +34,19 @@ impl Backlog {
     }
 }
 
-/// Returns a receiver that completes when the submission of `transaction` should try again. The answer to an
-/// instant payment has a deadline, so it precedes all payments.
+/// The answer to an instant payment has a deadline, so it precedes all payments. What another bank has prompted
+/// follows them.
+fn compute_priority_time(operation: Operation, started_at: Duration) -> Duration {
+    match operation {
+        Operation::Accept { .. } | Operation::Reject { .. } => Duration::ZERO,
+        Operation::Return { .. } | Operation::RefuseRecall { .. } => {
+            PROMPTED_PRIORITY_OFFSET + started_at
+        }
+        _ => started_at,
+    }
+}
+
+/// Returns a receiver that completes when the submission of `transaction` should try again.
 pub(crate) fn join_backlog(
     context: &Arc<GroupContext>,
     transaction: &Transaction,
@@ -40,10 +54,10 @@ pub(crate) fn join_backlog(
 ) -> oneshot::Receiver<()> {
     let (sender, receiver) = oneshot::channel();
     let mut entries = context.backlog.entries.lock();
-    let priority_time = match transaction.get_body().operation {
-        Operation::Accept { .. } | Operation::Reject { .. } => Duration::ZERO,
-        _ => context.get_time(started_at),
-    };
+    let priority_time = compute_priority_time(
+        transaction.get_body().operation,
+        context.get_time(started_at),
+    );
     entries.push_entry(priority_time, sender);
     if !context.backlog.is_active.swap(true, Relaxed) {
         tokio::spawn(release_backlog(context.clone()));
@@ -73,12 +87,35 @@ async fn release_backlog(context: Arc<GroupContext>) {
 #[cfg(test)]
 mod tests {
     use vatrena_types::{
-        IdDigest, IdNamespace, PaymentDetails, TransactionBody, Uetr,
-        testing::{TestNetwork, derive_key},
+        IdDigest, IdNamespace, PaymentDetails, ReasonCode, TransactionBody, Uetr,
+        testing::{TestNetwork, derive_key, get_euro},
     };
 
     use super::*;
     use crate::ClientGroup;
+
+    #[test]
+    fn returns_follow_later_payments_and_keep_their_order() {
+        let payment = TestNetwork::new(1).sign_payment("alice", 0, "bob", 1);
+        let (body, reason) = (payment.get_body(), ReasonCode::NARRATIVE);
+        let payer = body.payer;
+        let return_operation = Operation::Return {
+            payee: payer,
+            currency: get_euro(),
+            amount: 1,
+            reason,
+        };
+        let times = [
+            (body.operation, 1_000_000),
+            (return_operation, 1),
+            (Operation::RefuseRecall { payer, reason }, 2),
+        ]
+        .map(|(operation, time_s)| compute_priority_time(operation, Duration::from_secs(time_s)));
+        assert!(
+            times.is_sorted_by(|first, second| first < second),
+            "{times:?}"
+        );
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_answer_is_released_before_an_older_payment() {

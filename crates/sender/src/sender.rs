@@ -9,7 +9,9 @@ use jiff::tz::TimeZone;
 use tokio::sync::{Mutex, Semaphore};
 use vatrena_client::{Client, EncryptionError, ReadError, Settled, SubmitError};
 use vatrena_payment_file::Refusal;
-use vatrena_payments::{Attempt, Decision, Payment, Status, StatusContext, Withholding, legacy};
+use vatrena_payments::{
+    Attempt, Decision, Payment, PaymentKind, Status, StatusContext, Withholding, legacy,
+};
 use vatrena_types::{
     AccountId, BusinessDateError, Claim, Day, Genesis, MessageSigner, PublicKey, ReasonCode,
     Transaction, TransactionError,
@@ -121,6 +123,8 @@ pub struct Sender {
     payment_queue: Arc<SubmissionQueue>,
     /// An answer has a deadline, so it must not wait behind payments.
     answer_queue: Arc<SubmissionQueue>,
+    /// Another bank prompts returns and refusals of recalls, so they must not delay payments.
+    prompted_queue: Arc<SubmissionQueue>,
     lookup_permits: Arc<Semaphore>,
     /// A wait for a resolution lasts seconds, so it must not delay lookups.
     pub(crate) resolution_permits: Arc<Semaphore>,
@@ -137,6 +141,7 @@ impl Sender {
         Self {
             payment_queue: SubmissionQueue::new(&client),
             answer_queue: SubmissionQueue::new(&client),
+            prompted_queue: SubmissionQueue::new(&client),
             lookup_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
             resolution_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
             waiters: Arc::default(),
@@ -423,7 +428,11 @@ impl Sender {
                     })
                 }
             });
-            match (self.submit_through_queue(&self.payment_queue, create_signer)).await {
+            let queue = match payment.kind {
+                PaymentKind::Return(_) | PaymentKind::RecallRefusal(_) => &self.prompted_queue,
+                _ => &self.payment_queue,
+            };
+            match (self.submit_through_queue(queue, create_signer)).await {
                 Ok((transaction, mut settled)) => {
                     self.wait_for_resolutions(payment, &mut settled, waiter)
                         .await?;
@@ -597,6 +606,33 @@ mod tests {
         let fail_signature = |_| Err(TransactionError::InvalidSignature);
         assert!((sender.submit_transaction(fail_signature).now_or_never()).is_none());
         assert!((sender.submit_answer(fail_signature).now_or_never()).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_return_and_a_payment_do_not_share_a_window() {
+        let sender = create_sender(&TestNetwork::new(1));
+        let _permits = fill_window(&sender);
+        let reason = ReasonCode::NARRATIVE;
+        for (kind, is_signed) in [
+            (PaymentKind::Credit, false),
+            (PaymentKind::Recall(reason), false),
+            (PaymentKind::Return(reason), true),
+            (PaymentKind::RecallRefusal(reason), true),
+        ] {
+            let payment = Payment {
+                kind,
+                ..Payment::default()
+            };
+            let (key, fail_signature) = (derive_key("alice"), |_| {
+                Err(TransactionError::InvalidSignature)
+            });
+            let sending = sender.send_transaction(&payment, &key, ready(Ok(fail_signature)));
+            assert_eq!(
+                unconstrained(sending).now_or_never().is_some(),
+                is_signed,
+                "{kind:?}"
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]
