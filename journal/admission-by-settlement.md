@@ -34,4 +34,4 @@ A complete refusal oscillates: it ends only when the executor has run empty, and
 
 ## Not done
 
-The two limits in blocks, on unexecuted and on uncertified ones, remain. The first also covers a validator that lacks data, which the windows do not see. Nothing here has run on separate hosts.
+The two limits in blocks, on unexecuted and on uncertified ones, remain. The first also covers a validator that lacks data, which the windows do not see. The [runs on hosts](hosts-at-0.7.0.md) had no oscillation.
