@@ -7,8 +7,8 @@ This index groups the records by cause. The groups are model-labelled, from each
 
 | Cause | Records |
 |---|---|
-| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 105 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 98 |
+| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 106 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 99 |
 | [Input was misread](#input-was-misread) | 48 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
@@ -18,10 +18,10 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
-| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 27 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 49 |
+| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 28 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 51 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 63 |
-| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 36 |
+| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 37 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
 | [Other and unknown causes](#other-and-unknown-causes) | 16 |
 
@@ -65,6 +65,7 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [The marker of a reused id withheld another payer's transfer](bug-marker-withholds-other-payers-transfer.md)
 - [`--dry-run` misses an `InstrId` that moves within one file](bug-moved-instrid-in-one-file.md)
 - [A recurring row is withheld after 2R + 2 days](bug-new-marker-withholds-recurring-row.md)
+- [The payee's bank can keep the payer's id in use](bug-other-bank-renews-id-with-expired-bytes.md)
 - [After Ctrl-C, a row was withheld by the marker of its own run](bug-own-marker-withholds-interrupted-row.md)
 - [A partial cancellation skipped the markers of a row](bug-partial-cancellation-skips-marker.md)
 - [Python reserved no added id after the deadline](bug-python-deadline-added-id-paid-twice.md)
@@ -191,6 +192,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [Python's `cancel_transaction` returned a rejection for a settled payment](bug-python-cancel-reports-paid-as-rejected.md)
 - [Python reported a settled defunding or return as cancelled](bug-python-cancellation-wrong-namespace.md)
 - [Python encrypted a payload to the first member if it did not find the payer](bug-python-encrypts-to-first-member.md)
+- [Python rejected the repetition of a settled issue whose approval named its key](bug-python-rejects-settled-issue-with-named-key.md)
 - [With retention, Python reported unsent payments as unknown](bug-python-retention-unsent-reported-unknown.md)
 - [Python rejected the repetition of a settled payment](bug-python-settled-reported-rejected.md)
 - [Python reported a payment under a skipped sequence as unknown](bug-python-skipped-sequence-is-unknown.md)
@@ -646,6 +648,7 @@ See [the lease](../freshness-lease.md).
 - [A `read-own` log reader missed the revocation of its credential](bug-revoked-own-log-never-denied.md)
 - [A pending read outlived its credential](bug-revoked-pending-lookup.md)
 - [After a suspension, a titled file exited with 4 in every rerun](bug-salt-suspended-member-never-finishes.md)
+- [A file with sequences could not be paid for a suspended member's customer](bug-sequences-of-suspended-member-refused.md)
 - [The attribute `source` of a credit confirmed guesses of the file's other payments](bug-source-digest-reveals-other-rows.md)
 - [With only `submit`, `pay` could not pay in an added currency](bug-submit-scope-added-currency.md)
 - [With only the scope `submit`, a repetition with an added id was settled once and then unknown](bug-submit-scope-added-id-unknown.md)
@@ -684,7 +687,9 @@ See [the lease](../freshness-lease.md).
 - [A file of 1.9 MB needed 2,433 MiB](bug-ignored-columns-memory-per-payer.md)
 - [An index rebuild kept the whole log in memory](bug-index-rebuild-exhausts-memory.md)
 - [One credential delayed the absences of its whole member](bug-one-credential-takes-absence-permits.md)
+- [The originals of returns did not count toward `buffer_mib`](bug-originals-exceed-gateway-buffer.md)
 - [One member's own lane filled the other disks](bug-own-lane-fills-disks.md)
+- [A bank's payments waited in its gateway behind the returns that another bank had prompted](bug-own-payments-wait-behind-returns.md)
 - [400 KiB of payments exhausted a gateway's memory at every start](bug-payload-expansion-blocks-inbox.md)
 - [A log stream that stalled during a read held uncharged proofs](bug-pending-read-proofs-uncharged.md)
 - [Resident memory grew while the live heap was flat](bug-resident-memory-follows-bursts.md)
@@ -783,6 +788,7 @@ See [the lease](../freshness-lease.md).
 - [A follower without a block named a leader](bug-follower-names-leader-of-view-zero.md)
 - [Every change raised a fork alarm](bug-fork-alarm-at-change.md)
 - [The gateway's `/ready` failed common probes](bug-gateway-readiness-probe-forms.md)
+- [A gateway stayed ready for 10 s after it had lost its only key](bug-gateway-without-any-key-stays-ready.md)
 - [Under load, a healthy validator reported an incomplete log](bug-healthy-validator-reports-incomplete-log.md)
 - [A validator with a hung batch volume counted as correct](bug-hung-batch-volume-not-counted.md)
 - [A validator with a hung write-ahead log was healthy](bug-hung-wal-reported-healthy.md)
