@@ -953,6 +953,43 @@ fn local_copy_of_a_missing_segment_stays_while_an_earlier_one_awaits_its_repair(
 }
 
 #[test]
+fn missing_segment_below_the_suspect_one_is_repaired_before_its_eviction() {
+    let (chain, nodes) = (create_chain(44), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..=12], true);
+    nodes[0].seal_blocks(&chain[12], true);
+    nodes[0].write_blocks(&chain[13..], true);
+    nodes[0].seal_blocks(&chain[44], false);
+    // The suspect segment is truncated, so no listing shows its damage.
+    (nodes[0].store.objects.lock()).retain(|name, contents| {
+        let has_block = |height| name.starts_with("log/") && parse_heights(name).contains(&height);
+        if has_block(40) {
+            contents.truncate(1);
+        }
+        !has_block(20)
+    });
+    let mut node = nodes[0].start_node();
+    let mut run_rounds = |seconds: std::ops::Range<u64>| {
+        for now in seconds.map(Duration::from_secs) {
+            let results = Some(node.results.get_height_store());
+            (node.worker).run_round(now, results, DiskSpace::default());
+        }
+    };
+    run_rounds(0..2);
+    let sealed_log = node.log.get_sealed_log().unwrap();
+    sealed_log.read_block(Height(40)).unwrap_err();
+    run_rounds(2..3);
+    nodes[0].write_snapshot(&chain[44]);
+    run_rounds(3..60);
+    assert!(node.log.get_evicted_cursor().height > 20);
+    for height in [20, 40] {
+        assert!(
+            sealed_log.read_block(Height(height)).is_ok(),
+            "block {height} is lost"
+        );
+    }
+}
+
+#[test]
 fn node_whose_store_has_an_unreported_damaged_segment_is_refused() {
     let (chain, mut nodes) = (create_chain(8), create_nodes(0));
     nodes[0].write_blocks(&chain[1..=5], true);

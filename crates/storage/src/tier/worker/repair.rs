@@ -77,16 +77,24 @@ impl TierWorker {
 
     /// Looks for a missing segment above the evicted height, which the ascending search may reach only after a long
     /// repair. If there is one, the sealed blocks count as adopted, so their local copies stay until they are checked.
+    /// If it precedes the suspect segment, the repair starts again from it.
     fn check_unevicted_segments(&mut self) -> Result<()> {
         let evicted_height = self.log.get_evicted_cursor().height;
         let mut search = MissingSegmentSearch::new(evicted_height + 1);
         let sealed_height = self.state.contents.get_sealed_height();
-        while self.state.adopted_height < sealed_height && !search.is_finished(&self.sealed_log) {
-            if search.check_next_entry(&self.sealed_log)?.is_some() {
-                self.commit_locally(TierState {
-                    adopted_height: sealed_height,
-                    ..self.state.clone()
-                })?;
+        while !search.is_finished(&self.sealed_log)
+            && (self.state.adopted_height < sealed_height
+                || Some(search.next_height) < self.state.suspect_height)
+        {
+            let Some(heights) = search.check_next_entry(&self.sealed_log)? else {
+                continue;
+            };
+            let (mut state, previous_height) = (self.state.clone(), self.state.suspect_height);
+            state.adopted_height = state.adopted_height.max(sealed_height);
+            state.mark_suspect(*heights.start());
+            self.commit_locally(state)?;
+            if self.state.suspect_height != previous_height {
+                (self.repair, self.search, self.deferred_height) = (None, None, previous_height);
             }
         }
         self.suspect_end = Some(evicted_height);
@@ -94,7 +102,7 @@ impl TierWorker {
     }
 
     /// Returns the height of the next segment to verify. Of the suspect ones, that is the first, each that follows a
-    /// damaged one, each that is missing, and each adopted one that is about to replace a local copy.
+    /// damaged one, each that is missing, the deferred one, and each adopted one that is about to replace a local copy.
     fn select_suspect_height(&mut self) -> Result<Option<Height>> {
         let Some(suspect_height) = self.state.suspect_height else {
             return Ok(self.sampled_height.take());
@@ -118,7 +126,9 @@ impl TierWorker {
             })
         };
         for _ in 0..SEARCHED_ENTRY_COUNT {
-            if search.next_height <= adopted_height && has_local_block(search.next_height) {
+            if self.deferred_height == Some(search.next_height)
+                || (search.next_height <= adopted_height && has_local_block(search.next_height))
+            {
                 return Ok(Some(search.next_height));
             }
             if let Some(heights) = search.check_next_entry(&self.sealed_log)? {
@@ -162,7 +172,7 @@ impl TierWorker {
             || (self.search.as_ref()).is_none_or(|search| search.is_finished(&self.sealed_log))
         {
             self.set_suspect_height(None)?;
-            self.search = None;
+            (self.search, self.deferred_height) = (None, None);
         }
         Ok(())
     }
