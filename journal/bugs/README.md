@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 106 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 99 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 100 |
 | [Input was misread](#input-was-misread) | 48 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
@@ -155,6 +155,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A dry run accepted a batch id without a business date](bug-dry-run-misses-business-date.md)
 - [A status request about a settled payment got the rejection of its duplicate](bug-duplicate-rejects-settled-holder.md)
 - [Next month's file was reported as settled after one with empty comments](bug-empty-comment-false-settled.md)
+- [A node finds a missing segment below its suspect one, and evicts the only copy](bug-eviction-below-a-suspect-segment.md)
 - [One validator chose the reason of a final rejection](bug-expired-reason-unverified.md)
 - [Python could send a future payment on an expired receipt](bug-expired-receipt-sends-future-payment.md)
 - [A deadline was final although a row of a payment file was valid](bug-file-attempt-expired-then-settles.md)
