@@ -11,4 +11,4 @@ The first certified page is the answer. A stream keeps that length until the end
 
 **Test.** `a_node_with_a_local_feed_index_serves_what_its_witnesses_have_evicted`.
 
-**Cost.** Such a page takes a second or two. While certification is that slow for another reason, a reader that is behind causes a few more assertions per page, each under a permit of its member.
+**Cost.** Such a page takes a second or two. While certification is that slow for another reason, a reader that is behind causes a few more assertions per page, under the permit of the whole page.

@@ -85,9 +85,10 @@ impl AssertionPermits {
 
 /// Runs `work` in a task of its own, which holds `permit` even if the caller is cancelled.
 pub(crate) async fn run_with_permit<T: Send + 'static>(
-    permit: AssertionPermit,
+    permit: impl Into<Arc<AssertionPermit>>,
     work: impl Future<Output = Option<T>> + Send + 'static,
 ) -> Option<T> {
+    let permit = permit.into();
     let (mut sender, receiver) = oneshot::channel();
     tokio::spawn(async move {
         let wait_for_release = async {

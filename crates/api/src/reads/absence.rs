@@ -1,5 +1,7 @@
 //! Has q validators sign that an account or a settlement does not exist.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tonic::Status;
 use vatrena_proto::{
@@ -21,7 +23,7 @@ use crate::{
 pub(crate) async fn collect_signatures(
     api: &ApiState,
     principal: &Principal,
-    permit: AssertionPermit,
+    permit: impl Into<Arc<AssertionPermit>>,
     assertion: Assertion,
 ) -> Result<Bytes, Status> {
     let (settlements, requester) = (api.settlements.clone(), principal.member.index);

@@ -3,7 +3,10 @@
 //! A node sizes a page by its own feed index. A witness may need many more searches for that range, if it has
 //! evicted its runs or merged them less far. It then refuses silently, so only a shorter page gets its signature.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, future::select_all};
 use tonic::Status;
@@ -11,7 +14,10 @@ use vatrena_proto::{GetFeedRequest, GetFeedResponse};
 use vatrena_types::{FeedCursor, Height};
 
 use super::PageReader;
-use crate::{access::principal::Principal, state::ApiState};
+use crate::{
+    access::{permits::AssertionPermit, principal::Principal},
+    state::ApiState,
+};
 
 /// A witness searches at least this many runs, so it refuses no range of this many blocks.
 const ACCEPTED_BLOCK_COUNT: u64 = vatrena_execution::MIN_WITNESS_RUN_COUNT as u64;
@@ -62,6 +68,8 @@ pub(super) struct PageRange {
     pub request: GetFeedRequest,
     pub end: FeedCursor,
     pub search_duration: Duration,
+    /// The page's permit, which its shorter pages share. It is weak, so that a certified page releases it.
+    pub permit: Weak<AssertionPermit>,
 }
 
 impl PageRange {
@@ -78,7 +86,7 @@ impl PageRange {
             tokio::time::sleep(first_delay + STEP_DELAY * index).await;
             let mut reader = PageReader::new(api, principal, self.request.clone())?;
             reader.span_limit = limit;
-            let (page, _) = reader.read_page().await?;
+            let (page, _) = reader.read_page(self.permit.upgrade()).await?;
             Ok((page.certify_entries(api, principal).await?, Some(reader)))
         };
         let shorter_pages = SpanLimit::iter_limits(start, self.end)

@@ -112,7 +112,7 @@ async fn read_pages(
 ) -> Result<(), Status> {
     let buffer = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
     while let Ok(slot) = sender.reserve().await {
-        let (page, range) = reader.read_page().await?;
+        let (page, range) = reader.read_page(None).await?;
         let size_bytes = page.entries.iter().map(Message::encoded_len).sum();
         let charge = Charge::new(&connection.buffers, size_bytes);
         let (api, principal) = (reader.api.clone(), reader.principal.clone());
