@@ -8,11 +8,11 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 106 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 100 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 99 |
 | [Input was misread](#input-was-misread) | 48 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
-| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 70 |
+| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 72 |
 | [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 37 |
 | [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 31 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
@@ -155,7 +155,6 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A dry run accepted a batch id without a business date](bug-dry-run-misses-business-date.md)
 - [A status request about a settled payment got the rejection of its duplicate](bug-duplicate-rejects-settled-holder.md)
 - [Next month's file was reported as settled after one with empty comments](bug-empty-comment-false-settled.md)
-- [A node finds a missing segment below its suspect one, and evicts the only copy](bug-eviction-below-a-suspect-segment.md)
 - [One validator chose the reason of a final rejection](bug-expired-reason-unverified.md)
 - [Python could send a future payment on an expired receipt](bug-expired-receipt-sends-future-payment.md)
 - [A deadline was final although a row of a payment file was valid](bug-file-attempt-expired-then-settles.md)
@@ -406,6 +405,7 @@ See [protocol versions](../protocol-versions.md).
 - [`data/` grows beyond its budget, or fills its volume, while the store is down](bug-disk-budget-is-exceeded-while-the-store-is-down.md)
 - [A node with a local feed index could not serve what the validators had evicted](bug-evicted-feed-runs-block-followers.md)
 - [While one segment awaits its repair, the only copy of a later missing one is evicted](bug-eviction-above-a-suspect-segment.md)
+- [A node finds a missing segment below its suspect one, and evicts the only copy](bug-eviction-below-a-suspect-segment.md)
 - [A node deletes both of its backups after failed reads of their lists](bug-failed-read-deletes-backups.md)
 - [One node's first `archive` disabled the mount check of the others](bug-first-archive-defeats-mount-check.md)
 - [The recovery from a follower's log fails if that follower has a store](bug-follower-log-with-a-store-cannot-be-recovered.md)
@@ -428,6 +428,7 @@ See [protocol versions](../protocol-versions.md).
 - [A rebuild skips an archive that has only markers, and fills the disk](bug-rebuild-refetches-emptied-archive.md)
 - [After an index rebuild, a node removed the link to an unrepaired segment](bug-rebuild-unlinks-unrepaired-segment.md)
 - [A node that peers can repair does not start](bug-rebuild-waits-for-emptied-archive.md)
+- [With many concurrent readers, a node served no feed that its witnesses had evicted](bug-refused-feed-pages-hold-all-permits.md)
 - [A store that returns has gaps, while its node is healthy](bug-remounted-store-keeps-undetected-gaps.md)
 - [`archive_unavailable` outlasted the repair of the newest archived file](bug-repaired-archive-stays-unavailable.md)
 - [After a replay, the next restart needed the archive too](bug-replayed-state-needs-archive.md)
