@@ -10,6 +10,6 @@
 
 **Limit.** A peer that runs for only S between two long stalls, and needs over half of that to reconnect, can still be missed. Only the last 16 stalls are counted. The time that makes a peer known to be stalled is not restarted.
 
-**Test.** The two tests in crates/consensus/tests/rules/recovery.rs whose names begin with `short_stalls_that_may_have_prevented_a_reconnection`.
+**Test.** The two tests in crates/consensus/tests/rules/recovery.rs whose names begin with `short_stalls_that_may_have_prevented_a_reconnection`. `stalls_of_under_half_the_reconnection_time_restart_the_silence_of_a_peer` is the expected failure for the limit.
 
 **Cost.** The wait of B+S can last up to S longer, and does not end while the validator is stalled for half of the time.

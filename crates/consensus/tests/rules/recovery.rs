@@ -99,6 +99,22 @@ fn short_stalls_that_may_have_prevented_a_reconnection_restart_the_silence_of_a_
     }
 }
 
+/// The model gives a peer all of `startup_timeout_ms` to reconnect, so stalls that cover less than half of it can
+/// hide a correct one too.
+#[test]
+#[should_panic(expected = "the peers count as absent")]
+fn stalls_of_under_half_the_reconnection_time_restart_the_silence_of_a_peer() {
+    let (mut subject, _) = propose_first_block();
+    disconnect_peers(&mut subject, false);
+    subject.advance_time(58_000);
+    apply_short_stalls(&mut subject, 3);
+    subject.advance_time(10_000);
+    subject.apply_input(Input::InputInterrupted);
+    receive_answers(&mut subject, 3, StateSource::Stored);
+    let recovery_s = measure_recovery_s(&mut subject);
+    assert_eq!(recovery_s, Some(66), "the peers count as absent");
+}
+
 /// Returns a validator whose last three peers were disconnected for `downtime_ms` before an interruption.
 fn interrupt_after_downtime(downtime_ms: u64) -> Subject {
     let (mut subject, _) = propose_first_block();
