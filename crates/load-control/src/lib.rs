@@ -11,6 +11,7 @@
 
 mod admission;
 mod failover;
+mod feed_hedging;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 
@@ -22,3 +23,4 @@ pub use failover::{
     Action, Attempts, Backlog, FailoverPolicy, NodeIndex, RELEASE_INTERVAL, Route, Stage,
     ValidatorHealth,
 };
+pub use feed_hedging::{FeedHedging, HedgePage, HedgeVerdict};

@@ -4,6 +4,7 @@
 //! the digest of a page's positions, so a node can neither omit nor add an entry.
 
 mod decoding;
+mod hedges;
 mod page;
 mod stream;
 
@@ -15,7 +16,7 @@ use vatrena_types::{
 };
 
 pub use self::page::FeedPage;
-use self::{decoding::UndecodedPage, page::verify_page, stream::FeedStream};
+use self::{decoding::UndecodedPage, hedges::StreamHedges, page::verify_page, stream::FeedStream};
 use crate::{
     Client, NodeError, NodeIndex, ReadError,
     clock::get_unix_time_ms,
@@ -50,6 +51,8 @@ pub struct FeedReader {
     catch_up_duration: Duration,
     /// It continues at `cursor`.
     stream: Option<FeedStream>,
+    /// It has streams only beside `stream`.
+    hedges: StreamHedges,
     /// It ends at `cursor`.
     undecoded: Option<UndecodedPage>,
 }
@@ -70,6 +73,7 @@ impl Client {
             behind_since: None,
             catch_up_duration: MIN_CATCH_UP_DURATION,
             stream: None,
+            hedges: StreamHedges::default(),
             undecoded: None,
         }
     }
@@ -119,7 +123,8 @@ impl FeedReader {
     /// Like [`Self::read_page`], but waits for an entry. After about a second without one, it returns an
     /// empty page with a later cursor. A faulty node can defer the newest entries to a later page.
     ///
-    /// The reader keeps a stream open, and receives and verifies a few pages ahead of the calls.
+    /// The reader keeps a stream open, and receives and verifies a few pages ahead of the calls. While those
+    /// are late, it opens a second stream, and moves to that node if it is ahead.
     pub async fn wait_for_page(&mut self) -> Result<FeedPage, ReadError> {
         self.decode_next_page(true).await
     }
@@ -150,7 +155,7 @@ impl FeedReader {
     }
 
     async fn fetch_current_page(&mut self) -> Result<FeedPage, ReadError> {
-        self.stream = None;
+        self.close_stream();
         let deadline = self.client.compute_deadline();
         let minimum_height = self.client.find_current_height(deadline).await?;
         self.request_page(minimum_height, false, deadline).await
@@ -161,15 +166,13 @@ impl FeedReader {
         if let Some(page) = self.continue_stream().await {
             return Ok(page);
         }
-        self.stream = None;
+        self.close_stream();
         let started_at = Instant::now();
         let page = self
             .request_page(self.client.get_high_water_mark(), true, deadline)
             .await?;
-        // Only single pages are hedged: on a slow link, abandoned streams would crowd out the chosen one.
-        let is_link_fast = self.max_page_bytes == MAX_FEED_PAGE_BYTES as u32
-            && started_at.elapsed() < PAGE_HEDGE_DELAY;
-        if is_link_fast && !self.is_node_avoided(page.validator_index) {
+        // On a slow link, abandoned streams would crowd out the chosen one.
+        if self.is_link_fast(started_at) && !self.is_node_avoided(page.validator_index) {
             self.stream = Some(FeedStream::new(
                 self.client.get_group(),
                 page.validator_index,
@@ -178,6 +181,11 @@ impl FeedReader {
             ));
         }
         Ok(page)
+    }
+
+    /// Returns whether a page of the full size, which was requested at `started_at`, has needed no hedge.
+    fn is_link_fast(&self, started_at: Instant) -> bool {
+        self.max_page_bytes == MAX_FEED_PAGE_BYTES as u32 && started_at.elapsed() < PAGE_HEDGE_DELAY
     }
 
     fn check_cursor(&self) -> Result<(), ReadError> {
@@ -194,7 +202,12 @@ impl FeedReader {
         let (node, was_buffered) = (stream.node, stream.has_buffered_page());
         let page_timeout = PAGE_HEDGE_DELAY.min(self.client.get_timeout() / 2);
         let high_water_mark = self.client.get_high_water_mark();
-        let mut page = match timeout(page_timeout, stream.receive_page()).await {
+        let (group, feed) = (
+            self.client.get_group(),
+            (self.subject, self.checks_signatures),
+        );
+        let page = self.hedges.receive_page(group, feed, stream, *self.cursor);
+        let mut page = match timeout(page_timeout, page).await {
             Ok(Ok(page)) => page?,
             result => {
                 match result {
@@ -211,7 +224,7 @@ impl FeedReader {
         // The page may have waited for the caller, so its age is no fault of the node.
         page.is_superseded = page.get_last_assertion().height < high_water_mark;
         let is_fresh = check_freshness(self.client.get_freshness(0), &page).is_ok();
-        is_fresh.then(|| self.accept_page(page, started_at, was_buffered))
+        is_fresh.then(|| self.accept_page(page, started_at, was_buffered, true))
     }
 
     async fn request_page(
@@ -253,17 +266,28 @@ impl FeedReader {
             true => max_bytes,
             false => (2 * max_bytes).min(MAX_FEED_PAGE_BYTES as u32),
         };
-        Ok(self.accept_page(page, started_at, false))
+        let is_streamed = waits && self.is_link_fast(started_at);
+        Ok(self.accept_page(page, started_at, false, is_streamed))
     }
 
-    /// Advances the cursor. `was_buffered` tells that `page` had arrived before the call, at `started_at`.
-    fn accept_page(&mut self, page: FeedPage, started_at: Instant, was_buffered: bool) -> FeedPage {
+    /// Advances the cursor. `was_buffered` tells that `page` had arrived before the call, at `started_at`, and
+    /// `is_streamed` that a stream follows it.
+    fn accept_page(
+        &mut self,
+        page: FeedPage,
+        started_at: Instant,
+        was_buffered: bool,
+        is_streamed: bool,
+    ) -> FeedPage {
         self.client
             .raise_high_water_mark(page.get_last_assertion().height);
         self.cursor = page.next_cursor;
-        // A node could hold a reader back with short or old pages, so it keeps one only for a bounded time.
+        self.hedges.record_page(&page);
+        // A node could hold a reader back with short or old pages, so it keeps one only for a bounded time. For the
+        // old pages of a stream, the hedges show whether another node has newer ones.
         let age_ms = get_unix_time_ms().saturating_sub(page.get_last_assertion().timestamp_ms);
-        let is_current = page.is_at_node_head() && Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY;
+        let is_current = page.is_at_node_head()
+            && (is_streamed || Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY);
         let is_large =
             !page.is_at_node_head() && page.count_transaction_bytes() >= LARGE_PAGE_BYTES;
         let behind_since = self.behind_since.unwrap_or(started_at);
@@ -306,8 +330,14 @@ impl FeedReader {
             avoided_nodes,
         };
         if self.is_node_avoided(previous_node) {
-            (self.stream, self.behind_since) = (None, None);
+            self.behind_since = None;
+            self.close_stream();
         }
+    }
+
+    fn close_stream(&mut self) {
+        self.stream = None;
+        self.hedges.close_streams();
     }
 
     fn is_node_avoided(&self, node: NodeIndex) -> bool {

@@ -48,7 +48,8 @@ impl FeedPage {
     }
 
     /// Returns the certificates that show the page to be complete, one per range of it. If the reader has divided a
-    /// node's page because of large payloads, each part has the certificates of the whole.
+    /// node's page because of large payloads, each part has the certificates of the whole. The first page of
+    /// another node may be such a part too.
     pub fn get_certificates(&self) -> &[AssertionCertificate] {
         &self.certificates
     }
@@ -69,6 +70,11 @@ impl FeedPage {
 
     pub(super) fn is_at_node_head(&self) -> bool {
         self.next_cursor.height > self.get_last_assertion().height
+    }
+
+    /// Returns the timestamp of the node's newest block, if the page reaches the end of that.
+    pub(super) fn get_head_timestamp_ms(&self) -> Option<u64> {
+        (self.is_at_node_head()).then(|| self.get_last_assertion().timestamp_ms)
     }
 
     pub(super) fn count_transaction_bytes(&self) -> usize {

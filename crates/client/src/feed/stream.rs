@@ -124,6 +124,8 @@ async fn receive_pages(
 ) -> Result<(), NodeError> {
     let request = GetFeedRequest {
         start: Some(next_start.into()),
+        // A node that lacks the blocks before the cursor waits for them.
+        minimum_height: next_start.height.0.saturating_sub(1),
         waits: true,
         ..GetFeedRequest::from_subject(subject)
     };

@@ -1,6 +1,7 @@
 //! The client library against mock validators that fail, stall and lie.
 
 mod failover;
+mod lagging_feeds;
 mod lookups;
 mod mock;
 mod payment_ids;

@@ -85,6 +85,8 @@ pub enum Behavior {
     ServeSingleEntries(Duration),
     /// Serves each page of a feed after this time.
     DelayPages(Duration),
+    /// Serves a feed only up to the last block that is this old by the wall clock.
+    LagFeed(Duration),
     /// Answers reads truthfully as of the first block, like a validator that has been cut off since.
     CutOff,
     /// Answers with the settlement of the sequence or the ids, and orders nothing.

@@ -211,7 +211,7 @@ impl MockValidator {
     fn report_absence(&self, ledger: &MockLedger, height: u64, predicate: Predicate) -> Absence {
         let timestamp_ms = match self.get_behavior() {
             Behavior::ClaimAbsence => u64::MAX,
-            Behavior::CutOff => ledger.get_timestamp_ms(height),
+            Behavior::CutOff | Behavior::LagFeed(_) => ledger.get_timestamp_ms(height),
             _ => get_unix_time_ms() + ledger.clock_lead_ms,
         };
         let mut certificate = ledger.network.certify_statement(Assertion {
@@ -229,6 +229,18 @@ impl MockValidator {
             timestamp_ms,
             signatures,
         }
+    }
+
+    fn get_feed_height(&self) -> u64 {
+        let ledger = self.ledger.lock();
+        let Behavior::LagFeed(lag) = self.get_behavior() else {
+            return ledger.blocks.len() as u64;
+        };
+        let time_ms = get_unix_time_ms() - lag.as_millis() as u64;
+        (ledger
+            .blocks
+            .partition_point(|block| block.finalized.header.timestamp_ms <= time_ms))
+        .max(1) as u64
     }
 
     /// Returns the height at which this validator answers reads.
@@ -428,7 +440,7 @@ impl Ledger for MockValidator {
         let state = (self.clone(), request.into_inner());
         let pages =
             futures_util::stream::try_unfold(state, |(validator, mut request)| async move {
-                while request.get_minimum_height().0 > validator.ledger.lock().blocks.len() as u64 {
+                while request.start.unwrap().height > validator.get_feed_height() {
                     sleep(Duration::from_millis(10)).await;
                 }
                 let mut page = validator
@@ -455,14 +467,17 @@ impl Ledger for MockValidator {
             Behavior::DelayPages(delay) => sleep(delay).await,
             _ => {}
         }
-        let ledger = self.ledger.lock();
         let (start, height) = (
             request.start.unwrap().into(),
-            Height(ledger.blocks.len() as u64),
+            Height(self.get_feed_height()),
         );
+        let ledger = self.ledger.lock();
         let (mut positions, mut entries, mut size_bytes) = (Vec::new(), Vec::new(), 0);
         let mut end = FeedCursor::from_height(height + 1);
         for (position, entry) in ledger.list_feed_entries() {
+            if position.height > height {
+                break;
+            }
             if (1..=size_bytes).contains(&request.max_bytes) {
                 end = position;
                 break;
