@@ -59,6 +59,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 
 - [Executing 150,000 payments a second in half a core](executor.md)
 - [The throughput of the execution pipeline](execution-pipeline.md)
+- [Cache misses and hand-offs in execution](execution-memory.md)
 - [What a restart costs](restarts.md)
 - [Why resident memory grew while the live heap was flat](resident-memory.md)
 - [One copy of the state, and snapshots without a pause](one-copy-of-the-state.md)

@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::Result;
 use crossbeam_channel::Sender;
 use parking_lot::RwLock;
-use vatrena_ledger::Ledger;
-use vatrena_types::{AccountId, BlockHeader, Digest, Height, Outcome, Transaction, decode, encode};
+use vatrena_ledger::{Execution, Ledger};
+use vatrena_types::{AccountId, BlockHeader, Digest, Height, Transaction, decode, encode};
 
 use crate::{ExecutionContext, Settlements, Shared, receive_item};
 
@@ -175,9 +175,9 @@ impl Sampler {
         })
     }
 
-    pub fn add_batch(&mut self, transactions: &[Transaction], outcomes: &[Outcome]) {
-        for (transaction, &outcome) in transactions.iter().zip(outcomes) {
-            if let Some(movement) = transaction.find_sampled_movement(outcome) {
+    pub fn add_batch(&mut self, transactions: &[Transaction], executions: &[Execution]) {
+        for (transaction, execution) in transactions.iter().zip(executions) {
+            if let Some(movement) = transaction.find_sampled_movement(execution.outcome) {
                 self.accounts
                     .extend([movement.source, movement.destination]);
             }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
-use vatrena_ledger::{AccountState, CheckpointSchedule, Ledger, UsedIds};
+use vatrena_ledger::{AccountState, BlockResults, CheckpointSchedule, UsedIds};
 use vatrena_replica::{
     certification::{Input, MAX_BACKLOG_BLOCKS},
     routing::{BulkInput, ControlInput},
@@ -25,7 +25,7 @@ use super::{
     claims::BlockClaims,
     reader::{Chunk, IdCheck, read_certified_outcomes, request_records_if_needed},
     receive_item,
-    result_builder::{BlockEnd, BlockOutput, ExecutedBatch, ResultBuilder},
+    result_builder::ResultBuilder,
     signatures::{CheckedBatch, report_forgeries},
     state::StateInput,
 };
@@ -73,7 +73,6 @@ struct Executor {
     /// Whether certified outcomes have replaced a search. `used_ids` then lacks its result, so they replace
     /// the block's later searches too.
     has_skipped_search: bool,
-    transaction_count: u32,
 }
 
 /// Starts executing after the checkpoint whose block has `checkpoint_timestamp_ms`.
@@ -99,12 +98,11 @@ pub fn start_thread(
         state_hasher,
         schedule: CheckpointSchedule::start_after(&context.get_genesis(), checkpoint_timestamp_ms),
         total_transaction_count: 0,
-        result_builder: ResultBuilder::start_thread(context)?,
+        result_builder: ResultBuilder::default(),
         postings: BlockPostings::default(),
         sampler: Sampler::start_thread(context, shared)?,
         used_ids: UsedIds::default(),
         has_skipped_search: false,
-        transaction_count: 0,
     };
     context.spawn_responsive_thread("executor", move |context| {
         while let Some(mut chunk) = receive_item(context, &chunks) {
@@ -120,7 +118,7 @@ pub fn start_thread(
                 .ledger
                 .write()
                 .begin_block(chunk.block.height, chunk.block.timestamp_ms);
-            // The result builder then has the last reference to a batch that has left the cache, and frees it.
+            // A batch that has left the cache is then freed right after its execution, while it is in the CPU's cache.
             drop(chunk.batches);
             for check in &chunk.signature_checks {
                 let Some(batches) = receive_item(context, check) else {
@@ -136,10 +134,8 @@ pub fn start_thread(
                 if !epoch_end.prepare_signature(&chunk.block)? {
                     break;
                 }
-                let Some(output) = executor.complete_results(&chunk.block) else {
-                    break;
-                };
-                executor.publish_block(chunk.block.clone(), output)?;
+                let results = executor.complete_results(&chunk.block);
+                executor.publish_block(chunk.block.clone(), results)?;
                 if chunk.block.ends_epoch() {
                     epoch_end.cross_boundary(&chunk.block)?;
                 }
@@ -172,7 +168,7 @@ impl Executor {
                 .batches
                 .iter()
                 .map(|batch| batch.get_transactions().len());
-            let first_ordinal = self.transaction_count as usize;
+            let first_ordinal = self.result_builder.transaction_count as usize;
             if let Some(outcomes) = read_certified_outcomes(&self.shared, &chunk.block)?
                 && let Some(outcomes) =
                     outcomes.get(first_ordinal..first_ordinal + sizes.sum::<usize>())
@@ -194,84 +190,66 @@ impl Executor {
         batches: Vec<CheckedBatch>,
         certified_outcomes: &mut &[Outcome],
     ) {
-        let (shared, mut batches) = (self.shared.clone(), batches.into_iter());
+        let membership = self.context.membership.get_value();
+        let claims = BlockClaims::from_header(&membership.genesis, block);
+        let mut batches = batches.into_iter();
         while batches.len() > 0 {
-            let (mut ledger, mut locked_count) = (shared.ledger.write(), 0);
+            let (mut ledger, mut locked_count) = (self.shared.ledger.write(), 0);
             let mut executed = Vec::new();
             while locked_count < LOCKED_TRANSACTION_COUNT
                 && let Some(checked) = batches.next()
             {
-                let count = checked.get_batch().get_transactions().len();
-                let outcomes = certified_outcomes.split_off(..count).unwrap_or_default();
-                executed.push(self.execute_batch(&mut ledger, block, checked, outcomes));
-                locked_count += count;
+                let transactions = checked.get_batch().get_transactions();
+                let outcomes =
+                    (certified_outcomes.split_off(..transactions.len())).unwrap_or_default();
+                let executions = checked.execute_transactions(
+                    &mut ledger,
+                    outcomes,
+                    block.timestamp_ms,
+                    &mut self.used_ids,
+                );
+                // The accounts are still in this core's cache.
+                (self.shared.volume.lock()).add_batch(
+                    (&ledger, &membership.genesis),
+                    block.height,
+                    transactions,
+                    &executions,
+                );
+                (self.postings).add_executions(&ledger, transactions, &executions);
+                locked_count += transactions.len();
+                executed.push((checked.into_batch(), executions));
             }
             drop(ledger);
-            self.result_builder.add_batches(executed);
+            for (batch, executions) in executed {
+                (self.sampler).add_batch(batch.get_transactions(), &executions);
+                // Clients of this validator expect a proof for every transaction of its own lane.
+                let keeps_tree = membership.member == Some(batch.get_id().lane);
+                (self.result_builder).add_batch(&claims, &batch, &executions, keeps_tree);
+            }
         }
     }
 
-    fn execute_batch(
-        &mut self,
-        ledger: &mut Ledger,
-        block: &BlockHeader,
-        checked: CheckedBatch,
-        certified_outcomes: &[Outcome],
-    ) -> ExecutedBatch {
-        let transactions = checked.get_batch().get_transactions();
-        let (timestamp_ms, used_ids) = (block.timestamp_ms, &mut self.used_ids);
-        let executions =
-            checked.execute_transactions(ledger, certified_outcomes, timestamp_ms, used_ids);
-        let genesis = self.context.get_genesis();
-        (self.shared.volume.lock()).add_batch(
-            (ledger, &genesis),
-            block.height,
-            transactions,
-            &executions,
-        );
-        self.transaction_count += transactions.len() as u32;
-        let outcomes: Vec<_> = executions
-            .iter()
-            .map(|execution| execution.outcome)
-            .collect();
-        self.sampler.add_batch(transactions, &outcomes);
-        // The accounts are still in this core's cache.
-        self.postings.add_batch(ledger, transactions, &outcomes);
-        ExecutedBatch {
-            batch: checked.into_batch(),
-            executions,
-            outcomes,
-            claims: BlockClaims::from_header(&genesis, block),
-        }
-    }
-
-    /// Adds the block's resolutions to its results and its postings. Returns `None` when the node stops.
-    fn complete_results(&mut self, block: &BlockHeader) -> Option<BlockOutput> {
+    /// Adds the block's resolutions to its results and its postings.
+    fn complete_results(&mut self, block: &BlockHeader) -> BlockResults {
         let resolutions = self.shared.ledger.write().finish_block();
-        let resolutions = Arc::<[_]>::from(resolutions);
-        let rules = self.shared.ledger.read().get_rules();
-        self.result_builder.end_block(BlockEnd {
-            block: block.clone(),
-            rules,
-            resolutions: resolutions.clone(),
-        });
         let ledger = self.shared.ledger.read();
         for group in resolutions.chunks(RESOLUTION_GROUP_SIZE) {
             self.postings.add_resolutions(&ledger, group);
         }
         self.sampler.finish_block(block, &ledger);
+        let rules = ledger.get_rules();
         drop(ledger);
-        self.result_builder.wait_for_block(&self.context)
+        (self.result_builder).finish_block(rules, block, &resolutions)
     }
 
-    fn publish_block(&mut self, block: BlockHeader, output: BlockOutput) -> Result<()> {
-        let results = output.results;
-        (self.shared.index).insert_block(block.height, &output.index_entries);
+    fn publish_block(&mut self, block: BlockHeader, results: BlockResults) -> Result<()> {
+        let builder = std::mem::take(&mut self.result_builder);
+        (self.shared.index).insert_block(block.height, &builder.index_entries);
         (self.shared.feed_index).insert_block(block.height, std::mem::take(&mut self.postings));
         (self.shared.executed_height).store(block.height.0, Ordering::Release);
         self.used_ids.clear_ids();
         self.has_skipped_search = false;
-        let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));
+        let transaction_count = u64::from(builder.transaction_count);
         self.total_transaction_count += transaction_count;
         self.context
             .executed_height

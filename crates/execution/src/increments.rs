@@ -6,8 +6,8 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use anyhow::Result;
-use crossbeam_channel::{Sender, TrySendError};
-use vatrena_ledger::{AccountIndex, AccountState, AccountVersions};
+use crossbeam_channel::Sender;
+use vatrena_ledger::{AccountVersions, ChangedExtents};
 use vatrena_storage::snapshot_store::{
     AccountPatches, IncrementEnd, estimate_snapshot_bytes, measure_increment_bytes, write_increment,
 };
@@ -21,6 +21,8 @@ pub const INTERVAL_TRANSACTIONS: u64 = 500_000;
 /// Payments alone stay below that until the next regular snapshot.
 const MIN_COMPACTED_BYTES: u64 = 256 << 20;
 const MAX_SNAPSHOT_MULTIPLE: u64 = 2;
+/// The executor waits while this many accounts are copied, which takes under a millisecond.
+const LOCKED_ACCOUNT_COUNT: usize = 16_384;
 
 struct IncrementJob {
     base_height: Height,
@@ -31,48 +33,44 @@ struct IncrementJob {
 /// Collects the changes of the complete checkpoints, and hands them to the writer thread.
 pub struct IncrementScheduler {
     writer: Sender<IncrementJob>,
+    shared: Arc<Shared>,
     interval_transactions: u64,
-    patches: AccountPatches,
+    /// Those since the last increment.
+    changes: ChangedExtents,
     last_height: Height,
     last_transaction_count: u64,
 }
 
 impl IncrementScheduler {
-    /// Adds the next checkpoint. `changes` are its accounts in ascending order, and `versions` has them as they
-    /// were at the previous checkpoint, which had `earlier_count` accounts.
-    pub fn add_checkpoint(
-        &mut self,
-        changes: &[(AccountIndex, AccountState)],
-        versions: &AccountVersions,
-        earlier_count: u32,
-    ) {
-        let mut earlier_accounts = Vec::from_iter(versions.iter_range(0..earlier_count));
-        earlier_accounts.sort_unstable_by_key(|(index, _)| *index);
-        let mut earlier_accounts = earlier_accounts.into_iter().peekable();
-        for (index, account) in changes {
-            let earlier = earlier_accounts.next_if(|(earlier_index, _)| earlier_index == index);
-            (self.patches).add_change(*index, earlier.map(|(_, earlier)| earlier), account);
+    /// Call it with the versions of each checkpoint that the ledger releases.
+    pub fn add_checkpoint(&mut self, versions: &AccountVersions) {
+        for &(index, extent) in versions.get_extents() {
+            self.changes.add_change(index, extent);
         }
     }
 
-    /// Ends an increment at the last added checkpoint if one is due and none waits for the writer. `transaction_count`
+    /// Ends an increment at the ledger's retained state if one is due and none waits for the writer. `transaction_count`
     /// counts the transactions from the start of the process up to that checkpoint.
     pub fn offer_state(&mut self, end: IncrementEnd, transaction_count: u64) {
-        if transaction_count - self.last_transaction_count < self.interval_transactions {
+        if transaction_count - self.last_transaction_count < self.interval_transactions
+            || self.writer.is_full()
+        {
             return;
         }
-        let height = end.certificate.statement.height;
-        let job = IncrementJob {
-            base_height: self.last_height,
-            end,
-            patches: std::mem::take(&mut self.patches),
-        };
-        match self.writer.try_send(job) {
-            Ok(()) => (self.last_height, self.last_transaction_count) = (height, transaction_count),
-            Err(TrySendError::Full(job) | TrySendError::Disconnected(job)) => {
-                self.patches = job.patches
-            }
+        // Only this thread releases checkpoints, so the retained state is the same under each lock.
+        let mut patches = AccountPatches::default();
+        for changes in self.changes.take_changes().chunks(LOCKED_ACCOUNT_COUNT) {
+            patches.add_changes(&self.shared.ledger.read(), changes);
         }
+        let base_height =
+            std::mem::replace(&mut self.last_height, end.certificate.statement.height);
+        self.last_transaction_count = transaction_count;
+        // The receiver is gone only when the node stops.
+        _ = self.writer.send(IncrementJob {
+            base_height,
+            end,
+            patches,
+        });
     }
 }
 
@@ -85,7 +83,8 @@ pub fn start_thread(
     let scheduler = IncrementScheduler {
         writer,
         interval_transactions,
-        patches: AccountPatches::default(),
+        shared: shared.clone(),
+        changes: ChangedExtents::default(),
         last_height: shared.resumed_height,
         last_transaction_count: 0,
     };

@@ -129,12 +129,10 @@ impl Shared {
     fn complete_checkpoint(
         &self,
         certificate: &Arc<StateCertificate>,
-        changes: &Changes,
         increments: &mut IncrementScheduler,
     ) {
         let mut snapshot_versions = self.snapshot_versions.lock();
         let mut state = self.certified_state.write();
-        let earlier_count = state.count_accounts();
         let (undo, versions) = (
             state.undos.remove(0),
             self.ledger.write().release_checkpoint(),
@@ -143,7 +141,7 @@ impl Shared {
         drop(state);
         self.certified_state_height
             .send_replace(certificate.statement.height);
-        increments.add_checkpoint(changes, &versions, earlier_count);
+        increments.add_checkpoint(&versions);
         snapshot_versions.retain_versions(versions);
         drop(undo);
     }
@@ -171,21 +169,19 @@ pub fn start_thread(
                     certifier.try_push(Input::StateHashed(create_state_header(&block, root)), 0)?;
                     incomplete_checkpoints.push_back((
                         root,
-                        changes,
                         transaction_count,
                         has_approved_change,
                     ));
                 }
                 Some(StateInput::Complete(certificate)) => {
-                    let (root, changes, transaction_count, has_approved_change) =
-                        incomplete_checkpoints
-                            .pop_front()
-                            .expect("a checkpoint is hashed before it is complete");
+                    let (root, transaction_count, has_approved_change) = incomplete_checkpoints
+                        .pop_front()
+                        .expect("a checkpoint is hashed before it is complete");
                     assert_eq!(
                         root, certificate.statement.accounts_root,
                         "checkpoints complete in order"
                     );
-                    shared.complete_checkpoint(&certificate, &changes, &mut increments);
+                    shared.complete_checkpoint(&certificate, &mut increments);
                     if !has_approved_change {
                         snapshots.offer_state(context, certificate.clone(), transaction_count);
                         let end = IncrementEnd {

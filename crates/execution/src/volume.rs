@@ -44,7 +44,12 @@ impl VolumeMeter {
             let previous_height = std::mem::replace(&mut self.pruned_height, height);
             (self.frozen_signers).retain(|_, last_height| *last_height >= previous_height);
         }
-        for (transaction, &Execution { outcome, consumer }) in transactions.iter().zip(executions) {
+        for (transaction, execution) in transactions.iter().zip(executions) {
+            let Execution {
+                outcome,
+                consumer,
+                target,
+            } = *execution;
             // Any validator can order further copies of a payment, so duplicates are not its member's volume.
             let Some(index) = consumer.filter(|_| !outcome.is_duplicate()) else {
                 continue;
@@ -60,8 +65,9 @@ impl VolumeMeter {
             let holder = genesis.get_volume_holder(signer.role);
             let mut size_bytes = transaction.get_bytes().len() as u64;
             match &transaction.get_body().operation {
-                Operation::Reserve { payee, .. } if outcome == Outcome::Reserved => {
-                    let (_, payee) = ledger.find_account(payee).expect("no account is deleted");
+                Operation::Reserve { .. } if outcome == Outcome::Reserved => {
+                    let payee = target.expect("the outcome concerns the target");
+                    let payee = &ledger.get_accounts()[payee as usize];
                     let credit =
                         &mut self.answer_credit_bytes[genesis.get_volume_holder(payee.role)];
                     *credit = (*credit + ANSWER_BYTES).min(MAX_ANSWER_CREDIT_BYTES);

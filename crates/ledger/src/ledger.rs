@@ -4,23 +4,21 @@ use std::collections::BTreeMap;
 
 use vatrena_types::{
     AccountId, AccountStatus, CurrencyCode, Directory, Genesis, IdMask, IdNamespace, Operation,
-    Original, Outcome, PaymentHeader, Role, Rules, SequenceRange, Transaction, TransactionBody,
-    ValidatorIndex, prefetch_value,
+    Original, Outcome, PaymentHeader, Role, Rules, SequenceRange, Transaction, ValidatorIndex,
+    prefetch_value,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
 use crate::changes::Network;
 use crate::follow_ups::{self, OriginalState};
+use crate::lookahead::{KnownAccounts, PREFETCH_TRANSACTIONS};
 use crate::members::{self, Members};
 use crate::name_index::NameIndex;
 use crate::reservation_table::ReservationTable;
 use crate::reservations::OpenBlock;
 use crate::second_key::{ApprovalCounts, check_approval};
 use crate::versions::ChangeLog;
-use crate::{AccountIndex, AccountState, IdClaim, UsedIds, Workers, operations};
-
-/// The accounts of this many transactions fit the L1 cache.
-pub(crate) const PREFETCH_TRANSACTIONS: usize = 32;
+use crate::{AccountIndex, AccountState, Extent, IdClaim, UsedIds, Workers, operations};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum LedgerError {
@@ -42,6 +40,19 @@ pub struct Execution {
     pub outcome: Outcome,
     /// The payer, if the transaction consumed its sequence or its ids.
     pub consumer: Option<AccountIndex>,
+    /// The operation's target, if the outcome [concerns](Outcome::concerns_target) it.
+    pub target: Option<AccountIndex>,
+}
+
+impl Execution {
+    /// For a transaction that has consumed nothing.
+    pub fn from_rejection(outcome: Outcome) -> Self {
+        Self {
+            outcome,
+            consumer: None,
+            target: None,
+        }
+    }
 }
 
 /// All accounts. Takes about 170 bytes per account.
@@ -49,7 +60,7 @@ pub struct Execution {
 pub struct Ledger {
     /// The leaves of the state tree: the accounts, and the pages of reservations.
     pub(crate) accounts: Vec<AccountState>,
-    names: NameIndex,
+    pub(crate) names: NameIndex,
     issuers: BTreeMap<CurrencyCode, AccountIndex>,
     pub(crate) members: Members,
     pub(crate) network: Network,
@@ -154,7 +165,7 @@ impl Ledger {
 
     #[inline]
     pub fn find_account(&self, id: &AccountId) -> Option<(AccountIndex, &AccountState)> {
-        let is_match = |&index: &AccountIndex| self.accounts[index as usize].id == *id;
+        let is_match = |index: AccountIndex| self.accounts[index as usize].id == *id;
         let index = self.names.find_index(self.names.hash_name(id), is_match)?;
         Some((index, &self.accounts[index as usize]))
     }
@@ -185,7 +196,7 @@ impl Ledger {
         timestamp_ms: u64,
         used_ids: &mut UsedIds,
     ) -> Execution {
-        self.execute_or_replay(transaction, timestamp_ms, used_ids, None)
+        self.execute_or_replay((transaction, [None; 2]), timestamp_ms, used_ids, None)
     }
 
     /// Executes the transactions of one batch in order; see [`Self::execute_transaction`].
@@ -212,8 +223,8 @@ impl Ledger {
         let mut upcoming = transactions.iter();
         (upcoming.by_ref().take(PREFETCH_TRANSACTIONS)).for_each(prefetch_value);
         for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
-            self.prefetch_group(group, used_ids);
-            executions.extend(group.iter().map(|transaction| {
+            let known = self.prefetch_group(group, used_ids);
+            executions.extend(group.iter().zip(known).map(|transaction| {
                 upcoming.next().into_iter().for_each(prefetch_value);
                 self.execute_or_replay(transaction, timestamp_ms, used_ids, outcomes.next())
             }));
@@ -223,7 +234,7 @@ impl Ledger {
 
     fn execute_or_replay(
         &mut self,
-        transaction: &Transaction,
+        (transaction, [known_payer, known_target]): (&Transaction, KnownAccounts),
         timestamp_ms: u64,
         used_ids: &mut UsedIds,
         certified_outcome: Option<Outcome>,
@@ -231,27 +242,27 @@ impl Ledger {
         if let Operation::DeclareReadiness { version } = transaction.get_body().operation {
             let outcome =
                 crate::readiness::declare_readiness(self, transaction.get_body(), version);
-            return Execution {
-                outcome,
-                consumer: None,
-            };
+            return Execution::from_rejection(outcome);
         }
+        let body = transaction.get_body();
+        let payer = self.resolve_name(&body.payer, known_payer);
+        // A replay may have no claims.
+        let renews_after_expiry = || match certified_outcome {
+            Some(outcome) => outcome.is_duplicate(),
+            None => used_ids.renews_after_expiry(transaction, &self.rules, timestamp_ms),
+        };
         let authorization = match certified_outcome {
             Some(Outcome::IdUsed) => Err(Outcome::IdUsed),
-            // A replay may have no claims.
-            Some(outcome) => self.check_transaction(transaction, timestamp_ms, used_ids, || {
-                outcome.is_duplicate()
-            }),
-            None => self.authorize_transaction(transaction, timestamp_ms, used_ids),
+            _ => self.check_transaction(
+                (transaction, payer),
+                timestamp_ms,
+                used_ids,
+                renews_after_expiry,
+            ),
         };
         let payer = match authorization {
             Ok(payer) => payer,
-            Err(outcome) => {
-                return Execution {
-                    outcome,
-                    consumer: None,
-                };
-            }
+            Err(outcome) => return Execution::from_rejection(outcome),
         };
         let used_fields = match certified_outcome {
             Some(outcome) => outcome.get_used_ids(),
@@ -271,14 +282,24 @@ impl Ledger {
                     certified_outcome,
                 ),
                 None => check_approval(self, payer, transaction, timestamp_ms, used_ids).and_then(
-                    |()| operations::apply_operation(self, payer, transaction, timestamp_ms),
+                    |()| {
+                        operations::apply_operation(
+                            self,
+                            (payer, known_target),
+                            transaction,
+                            timestamp_ms,
+                        )
+                    },
                 ),
             },
             false => Err(Outcome::Duplicate(used_fields)),
         };
+        let outcome = result.err().unwrap_or(Outcome::Settled);
+        let target = (body.operation.get_target()).filter(|_| outcome.concerns_target());
         Execution {
-            outcome: result.err().unwrap_or(Outcome::Settled),
+            outcome,
             consumer: Some(payer),
+            target: target.and_then(|name| self.resolve_name(name, known_target)),
         }
     }
 
@@ -345,21 +366,6 @@ impl Ledger {
         }
     }
 
-    pub fn copy_accounts(&self, indexes: &[AccountIndex]) -> Vec<(AccountIndex, AccountState)> {
-        let mut changes = Vec::with_capacity(indexes.len());
-        for group in indexes.chunks(2 * PREFETCH_TRANSACTIONS) {
-            let accounts = group.iter().map(|&index| self.get_account(index));
-            accounts.clone().for_each(prefetch_value);
-            accounts.for_each(|account| account.sequences.prefetch_header());
-            changes.extend(
-                group
-                    .iter()
-                    .map(|&index| (index, self.get_account(index).clone())),
-            );
-        }
-        changes
-    }
-
     /// Checks that the balances of each currency, the issuer's included, sum to zero, and that the reserved
     /// amounts are those of the open reservations.
     pub fn check_conservation(&self) -> Result<(), LedgerError> {
@@ -386,7 +392,8 @@ impl Ledger {
         timestamp_ms: u64,
         used_ids: &UsedIds,
     ) -> Result<AccountIndex, Outcome> {
-        self.check_transaction(transaction, timestamp_ms, used_ids, || {
+        let payer = self.resolve_name(&transaction.get_body().payer, None);
+        self.check_transaction((transaction, payer), timestamp_ms, used_ids, || {
             used_ids.renews_after_expiry(transaction, &self.rules, timestamp_ms)
         })
     }
@@ -394,15 +401,14 @@ impl Ledger {
     #[inline]
     fn check_transaction(
         &self,
-        transaction: &Transaction,
+        (transaction, payer): (&Transaction, Option<AccountIndex>),
         timestamp_ms: u64,
         used_ids: &UsedIds,
         renews_after_expiry: impl FnOnce() -> bool,
     ) -> Result<AccountIndex, Outcome> {
         let body = transaction.get_body();
-        let (index, payer) = self
-            .find_account(&body.payer)
-            .ok_or(Outcome::UnknownPayer)?;
+        let index = payer.ok_or(Outcome::UnknownPayer)?;
+        let payer = self.get_account(index);
         let (uses_sequence, sequences) = (!transaction.has_ids(), &payer.sequences);
         let find_claim_date = |digest| Some(used_ids.get_claim(digest)?.date);
         if self.rules.check_version(transaction).is_err() {
@@ -450,47 +456,11 @@ impl Ledger {
     }
 
     fn consume_sequences(&mut self, payer: AccountIndex, range: SequenceRange) {
-        let sequences = &mut self.edit_account(payer).sequences;
+        let sequences = &mut self.edit_extent(payer, Extent::Sequences).sequences;
         let previous_count = sequences.get_range_count();
         sequences.insert_range(range);
         self.members
             .update_range_count(&self.accounts[payer as usize], previous_count);
-    }
-
-    /// Loads what `group` needs into the cache. A payer's sequences are five dependent cache misses away; in these
-    /// short loops the misses of different accounts overlap. It changes no result.
-    fn prefetch_group(&self, group: &[Transaction], used_ids: &UsedIds) {
-        group.iter().for_each(Transaction::prefetch_details);
-        let mut hashes = [0; 2 * PREFETCH_TRANSACTIONS];
-        for (pair, transaction) in hashes.chunks_mut(2).zip(group) {
-            let TransactionBody {
-                payer, operation, ..
-            } = transaction.get_body();
-            let payee = if let Operation::Pay { payee, .. } | Operation::Reserve { payee, .. } =
-                operation
-            {
-                payee
-            } else {
-                payer
-            };
-            pair.copy_from_slice(&[self.names.hash_name(payer), self.names.hash_name(payee)]);
-        }
-        let mut indexes = [0; 2 * PREFETCH_TRANSACTIONS];
-        for (index, &hash) in indexes.iter_mut().zip(&hashes[..2 * group.len()]) {
-            *index = self.names.find_index(hash, |_| true).unwrap_or(0);
-        }
-        let accounts = indexes[..2 * group.len()]
-            .iter()
-            .filter_map(|&index| self.accounts.get(index as usize));
-        accounts.clone().for_each(prefetch_value);
-        for &digest in group.iter().flat_map(Transaction::get_id_digests) {
-            std::hint::black_box(used_ids.get_claim(digest));
-        }
-        (accounts.clone()).for_each(|account| account.sequences.prefetch_header());
-        if self.reservations.count_pages() > 0 {
-            self.prefetch_reservations(group);
-        }
-        (accounts.step_by(2)).for_each(|payer| payer.sequences.prefetch_ranges());
     }
 
     #[inline]
@@ -498,11 +468,21 @@ impl Ledger {
         &self.accounts[index as usize]
     }
 
-    /// The only mutable access to an account, so no change can miss the state tree.
     #[inline]
     pub(crate) fn edit_account(&mut self, index: AccountIndex) -> &mut AccountState {
+        self.edit_extent(index, Extent::Account)
+    }
+
+    #[inline]
+    pub(crate) fn set_balance(&mut self, index: AccountIndex, balance: i64) {
+        self.edit_extent(index, Extent::Balance).balance = balance;
+    }
+
+    /// The only mutable access to an account, so no change can miss the state tree. The caller changes only `extent`.
+    #[inline]
+    fn edit_extent(&mut self, index: AccountIndex, extent: Extent) -> &mut AccountState {
         let account = &mut self.accounts[index as usize];
-        self.change_log.record_change(index, account);
+        self.change_log.record_change(index, extent, account);
         account
     }
 
@@ -533,7 +513,6 @@ impl Ledger {
     ) -> Result<(), AccountIndex> {
         self.names
             .insert_names(&self.accounts, first_index, workers)?;
-        self.change_log.set_account_count(self.accounts.len());
         for (account, index) in self.accounts[first_index..]
             .iter()
             .zip(first_index as AccountIndex..)

@@ -12,8 +12,11 @@ pub mod accounts_file;
 mod block_results;
 mod changes;
 mod checkpoint;
+mod extents;
 mod follow_ups;
+mod index_table;
 mod ledger;
+mod lookahead;
 mod members;
 mod name_index;
 mod operations;
@@ -36,6 +39,8 @@ pub use block_results::{
     BatchProver, BatchResults, BlockResults, Certificates, RecordPart, ResultRecord, SettledBlock,
 };
 pub use checkpoint::{CheckpointSchedule, is_checkpoint};
+pub use extents::{ChangedExtents, Extent};
+pub use index_table::IndexTable;
 pub use ledger::{Execution, Ledger, LedgerError};
 pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
 pub use reservations::MAX_MEMBER_RESERVATIONS;

@@ -3,12 +3,11 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use hashbrown::{HashTable, hash_table::Entry};
 use vatrena_types::{AccountId, AccountStatus};
 
-use crate::{AccountIndex, AccountState, Workers};
+use crate::{AccountIndex, AccountState, IndexTable, Workers};
 
-/// The shards are built in parallel, and one that grows rehashes only its own names.
+/// The shards are built in parallel, and one that grows moves only its own names.
 const SHARD_COUNT: usize = 64;
 const PART_ACCOUNT_COUNT: usize = 65_536;
 /// Bounds the memory of the hashes that wait for their shards.
@@ -16,41 +15,33 @@ const ROUND_ACCOUNT_COUNT: usize = 32 * PART_ACCOUNT_COUNT;
 
 #[derive(Debug, Clone)]
 pub(crate) struct NameIndex {
-    shards: [HashTable<AccountIndex>; SHARD_COUNT],
+    shards: [IndexTable; SHARD_COUNT],
     hasher: RandomState,
 }
 
 impl Default for NameIndex {
     fn default() -> Self {
         Self {
-            shards: std::array::from_fn(|_| HashTable::new()),
+            shards: std::array::from_fn(|_| IndexTable::default()),
             hasher: RandomState::default(),
         }
     }
 }
 
-/// A table uses the lowest bits of a hash, and the highest seven.
+/// A table uses the upper half of a hash.
 #[inline]
 fn select_shard(hash: u64) -> usize {
-    (hash >> 40) as usize % SHARD_COUNT
+    hash as usize % SHARD_COUNT
 }
 
 /// Fails with `index` if its name is in `shard`.
 fn insert_hash(
-    shard: &mut HashTable<AccountIndex>,
-    hasher: &RandomState,
+    shard: &mut IndexTable,
     accounts: &[AccountState],
     (hash, index): (u64, AccountIndex),
 ) -> Result<(), AccountIndex> {
-    let get_name = |&index: &AccountIndex| &accounts[index as usize].id;
-    match shard.entry(
-        hash,
-        |other| get_name(other) == get_name(&index),
-        |other| hasher.hash_one(get_name(other)),
-    ) {
-        Entry::Vacant(entry) => Ok(_ = entry.insert(index)),
-        Entry::Occupied(_) => Err(index),
-    }
+    let is_match = |other: AccountIndex| accounts[other as usize].id == accounts[index as usize].id;
+    shard.insert_index(hash, index, is_match).map_err(|_| index)
 }
 
 impl NameIndex {
@@ -60,14 +51,17 @@ impl NameIndex {
     }
 
     #[inline]
+    pub fn prefetch_name(&self, hash: u64) {
+        self.shards[select_shard(hash)].prefetch_slots(hash);
+    }
+
+    #[inline]
     pub fn find_index(
         &self,
         hash: u64,
-        is_match: impl Fn(&AccountIndex) -> bool,
+        is_match: impl Fn(AccountIndex) -> bool,
     ) -> Option<AccountIndex> {
-        self.shards[select_shard(hash)]
-            .find(hash, is_match)
-            .copied()
+        self.shards[select_shard(hash)].find_index(hash, is_match)
     }
 
     /// Adds the accounts from `first_index` on. Fails with the index of one whose name an earlier account has.
@@ -89,12 +83,7 @@ impl NameIndex {
         if accounts.len() - first_index <= PART_ACCOUNT_COUNT {
             let mut entries = (first_index..accounts.len()).filter_map(hash_account);
             return entries.try_for_each(|entry| {
-                insert_hash(
-                    &mut self.shards[select_shard(entry.0)],
-                    hasher,
-                    accounts,
-                    entry,
-                )
+                insert_hash(&mut self.shards[select_shard(entry.0)], accounts, entry)
             });
         }
         for round_start in (first_index..accounts.len()).step_by(ROUND_ACCOUNT_COUNT) {
@@ -115,11 +104,9 @@ impl NameIndex {
                 self.shards.iter_mut().enumerate(),
                 |(shard_index, shard)| {
                     let missing_count = (accounts.len() - round_start) / SHARD_COUNT;
-                    shard.reserve(missing_count, |&index| {
-                        hasher.hash_one(accounts[index as usize].id)
-                    });
+                    shard.reserve_slots(missing_count);
                     let mut entries = parts.iter().flat_map(|lists| &lists[shard_index]);
-                    entries.try_for_each(|&entry| insert_hash(shard, hasher, accounts, entry))
+                    entries.try_for_each(|&entry| insert_hash(shard, accounts, entry))
                 },
             );
             if let Some(index) = results.into_iter().filter_map(Result::err).min() {

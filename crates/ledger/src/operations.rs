@@ -13,10 +13,11 @@ use crate::{
 /// The error is any other outcome than `Settled`.
 pub(crate) type OperationResult<T = ()> = Result<T, Outcome>;
 
-/// Applies the operation of `transaction` on the authority of the account at `signer`.
+/// Applies the operation of `transaction` on the authority of the account at `signer`. `known_target` saves
+/// the lookup of its target.
 pub(crate) fn apply_operation(
     ledger: &mut Ledger,
-    signer: AccountIndex,
+    (signer, known_target): (AccountIndex, Option<AccountIndex>),
     transaction: &Transaction,
     timestamp_ms: u64,
 ) -> OperationResult {
@@ -47,7 +48,8 @@ pub(crate) fn apply_operation(
             amount,
         } => {
             check_test_rule(ledger, transaction)?;
-            let payee = check_payment(ledger, signer, transaction, &payee, currency, amount)?;
+            let payee = ledger.resolve_name(&payee, known_target);
+            let payee = check_payment(ledger, signer, transaction, payee, currency, amount)?;
             let payer = ledger.get_account(signer);
             transfers::check_funds(payer, amount, Some(payer.credit_limit))?;
             transfers::move_funds(ledger, signer, payee, amount)
@@ -58,7 +60,8 @@ pub(crate) fn apply_operation(
             amount,
             accepted_at_ms,
         } => {
-            let payee = check_payment(ledger, signer, transaction, &payee, currency, amount)?;
+            let payee = ledger.resolve_name(&payee, known_target);
+            let payee = check_payment(ledger, signer, transaction, payee, currency, amount)?;
             reservations::reserve_funds(
                 ledger,
                 transaction,
@@ -218,11 +221,11 @@ fn check_payment(
     ledger: &Ledger,
     payer: AccountIndex,
     transaction: &Transaction,
-    payee: &AccountId,
+    payee: Option<AccountIndex>,
     currency: CurrencyCode,
     amount: u64,
 ) -> OperationResult<AccountIndex> {
-    let (payee, _) = ledger.find_account(payee).ok_or(Outcome::UnknownAccount)?;
+    let payee = payee.ok_or(Outcome::UnknownAccount)?;
     check_customer_currency(ledger.get_account(payer), currency)?;
     check_customer_currency(ledger.get_account(payee), currency)?;
     check_agents(ledger, transaction, payee)?;

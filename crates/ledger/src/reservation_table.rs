@@ -14,7 +14,7 @@ use vatrena_types::{
     ValidatorIndex, prefetch_value,
 };
 
-use crate::ledger::PREFETCH_TRANSACTIONS;
+use crate::lookahead::PREFETCH_TRANSACTIONS;
 use crate::{AccountIndex, AccountState, Ledger, LedgerError};
 
 const PAGE_SLOT_COUNT: usize = u32::BITS as usize;

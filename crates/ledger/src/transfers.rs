@@ -103,8 +103,8 @@ pub(crate) fn move_funds(
         let credited = narrow_balance(
             i128::from(ledger.get_account(destination).balance) + i128::from(amount),
         )?;
-        ledger.edit_account(source).balance = debited;
-        ledger.edit_account(destination).balance = credited;
+        ledger.set_balance(source, debited);
+        ledger.set_balance(destination, credited);
     }
     Ok(())
 }

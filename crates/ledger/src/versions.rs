@@ -4,7 +4,12 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use crate::{AccountIndex, AccountState, Ledger};
+use vatrena_types::prefetch_value;
+
+use crate::{AccountIndex, AccountState, ChangedExtents, Extent, Ledger};
+
+/// The accounts whose cache misses overlap.
+const PREFETCH_ACCOUNT_COUNT: usize = 16;
 
 /// The accounts that changed between two checkpoints, as they were at the first.
 #[derive(Debug, Clone, Default)]
@@ -12,11 +17,28 @@ pub struct AccountVersions {
     /// Unsorted, and apart from the accounts, so that a search reads only a few pages.
     indexes: Vec<AccountIndex>,
     accounts: Vec<AccountState>,
+    /// In ascending order of index. It is empty until the second checkpoint.
+    extents: Vec<(AccountIndex, Extent)>,
 }
 
 impl AccountVersions {
+    pub fn get_extents(&self) -> &[(AccountIndex, Extent)] {
+        &self.extents
+    }
+
+    /// Prefetches what dropping each version changes.
     pub fn into_versions(self) -> impl Iterator<Item = (AccountIndex, AccountState)> {
-        self.indexes.into_iter().zip(self.accounts)
+        let mut accounts = self.accounts.into_iter();
+        self.indexes.into_iter().filter_map(move |index| {
+            let get_upcoming = |distance| accounts.as_slice().get(distance);
+            if let Some(account) = get_upcoming(2 * PREFETCH_ACCOUNT_COUNT) {
+                account.sequences.prefetch_header();
+            }
+            if let Some(account) = get_upcoming(PREFETCH_ACCOUNT_COUNT) {
+                account.sequences.prefetch_ranges();
+            }
+            Some((index, accounts.next()?))
+        })
     }
 
     pub fn iter_range(
@@ -30,27 +52,26 @@ impl AccountVersions {
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct ChangeLog {
-    /// One bit per account, set if it changed since the last checkpoint.
-    changed_bitmap: Vec<u64>,
+    /// The changes since the last checkpoint.
+    extents: ChangedExtents,
     latest: AccountVersions,
     /// One for each checkpoint that is not released, oldest first.
     checkpoints: VecDeque<AccountVersions>,
 }
 
 impl ChangeLog {
-    pub fn set_account_count(&mut self, account_count: usize) {
-        self.changed_bitmap.resize(account_count.div_ceil(64), 0);
+    #[inline]
+    pub fn prefetch_extent(&self, index: AccountIndex) {
+        self.extents.prefetch_extent(index);
     }
 
     /// Call it before each change of `account`.
     #[inline]
-    pub fn record_change(&mut self, index: AccountIndex, account: &AccountState) {
-        let (word, mask) = (
-            &mut self.changed_bitmap[index as usize / 64],
-            1 << (index % 64),
-        );
-        if *word & mask == 0 {
-            *word |= mask;
+    pub fn record_change(&mut self, index: AccountIndex, extent: Extent, account: &AccountState) {
+        if self.extents.add_change(index, extent) {
+            // The next atomic instruction waits for the stores of the clone.
+            let upcoming = (self.latest.accounts.spare_capacity_mut()).get(PREFETCH_ACCOUNT_COUNT);
+            upcoming.into_iter().for_each(prefetch_value);
             self.latest.indexes.push(index);
             self.latest.accounts.push(account.clone());
         }
@@ -60,6 +81,19 @@ impl ChangeLog {
     fn iter_versions(&self) -> impl DoubleEndedIterator<Item = &AccountVersions> {
         self.checkpoints.iter().chain([&self.latest])
     }
+}
+
+/// Iterates over `accounts`, and prefetches what a clone of each needs.
+fn iter_prefetched(accounts: Vec<&AccountState>) -> impl Iterator<Item = &AccountState> {
+    (0..accounts.len()).map(move |position| {
+        if let Some(&account) = accounts.get(position + 2 * PREFETCH_ACCOUNT_COUNT) {
+            prefetch_value(account);
+        }
+        if let Some(account) = accounts.get(position + PREFETCH_ACCOUNT_COUNT) {
+            account.sequences.prefetch_header();
+        }
+        accounts[position]
+    })
 }
 
 impl Ledger {
@@ -73,18 +107,14 @@ impl Ledger {
     /// Returns the indexes of the accounts that changed since the previous checkpoint, in ascending order.
     pub fn end_checkpoint(&mut self) -> Vec<AccountIndex> {
         let log = &mut self.change_log;
-        let change_count = log.latest.indexes.len();
-        let mut indexes = Vec::with_capacity(change_count);
-        for (word, first_index) in log.changed_bitmap.iter_mut().zip((0..).step_by(64)) {
-            while *word != 0 {
-                indexes.push(first_index + word.trailing_zeros());
-                *word &= *word - 1;
-            }
-        }
+        log.latest.extents = log.extents.take_changes();
+        let indexes = Vec::from_iter(log.latest.extents.iter().map(|(index, _)| *index));
+        let change_count = indexes.len();
         let capacity = change_count + change_count / 8;
         let next = AccountVersions {
             indexes: Vec::with_capacity(capacity),
             accounts: Vec::with_capacity(capacity),
+            extents: Vec::new(),
         };
         log.checkpoints
             .push_back(std::mem::replace(&mut log.latest, next));
@@ -101,13 +131,36 @@ impl Ledger {
 
     /// Returns accounts of the retained state, which must have them.
     pub fn copy_retained_accounts(&self, range: Range<AccountIndex>) -> Vec<AccountState> {
-        let mut accounts = self.accounts[range.start as usize..range.end as usize].to_vec();
+        let indexes = Vec::from_iter(range);
+        self.iter_retained_accounts(&indexes).cloned().collect()
+    }
+
+    /// Iterates over the accounts of the retained state at `indexes`, which ascend, and prefetches what a clone needs.
+    pub fn iter_retained_accounts(
+        &self,
+        indexes: &[AccountIndex],
+    ) -> impl Iterator<Item = &AccountState> {
+        let mut accounts = Vec::from_iter(indexes.iter().map(|&index| self.get_account(index)));
+        let range =
+            (indexes.first().zip(indexes.last())).map_or(0..0, |(first, last)| *first..last + 1);
         for versions in self.change_log.iter_versions().rev() {
             for (index, account) in versions.iter_range(range.clone()) {
-                accounts[(index - range.start) as usize] = account.clone();
+                if let Ok(position) = indexes.binary_search(&index) {
+                    accounts[position] = account;
+                }
             }
         }
-        accounts
+        iter_prefetched(accounts)
+    }
+
+    /// Returns the current accounts at `indexes`.
+    pub fn copy_accounts(&self, indexes: &[AccountIndex]) -> Vec<(AccountIndex, AccountState)> {
+        let accounts = Vec::from_iter(indexes.iter().map(|&index| self.get_account(index)));
+        (indexes
+            .iter()
+            .copied()
+            .zip(iter_prefetched(accounts).cloned()))
+        .collect()
     }
 
     /// Returns an account of the retained state, which must have it.

@@ -254,7 +254,7 @@ impl Transaction {
     #[inline]
     pub fn get_required_protocol(&self) -> ProtocolVersion {
         use Operation::*;
-        let by_layout = match self.get_bytes()[0] {
+        let by_layout = match self.get_version() {
             ..=5 => ProtocolVersion::INITIAL,
             _ => ProtocolVersion::PAYMENT_IDS,
         };

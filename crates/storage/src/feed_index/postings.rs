@@ -1,9 +1,9 @@
 //! The feeds to which the transactions of one block belong.
 
-use vatrena_ledger::{AccountIndex, Ledger};
+use vatrena_ledger::{AccountIndex, Execution, Ledger};
 use vatrena_types::{
-    FeedCursor, FeedSubject, Height, Outcome, PartitionKey, Resolution, Role, Transaction,
-    ValidatorIndex,
+    AccountId, FeedCursor, FeedSubject, Height, Outcome, PartitionKey, Resolution, Role,
+    Transaction, ValidatorIndex,
 };
 
 use super::run::Posting;
@@ -85,23 +85,35 @@ impl BlockPostings {
         transactions: &[Transaction],
         outcomes: &[Outcome],
     ) {
-        let find_index = |name| Some(ledger.find_account(name)?.0);
-        let keys = transactions
-            .iter()
-            .zip(outcomes)
-            .map(|(transaction, &outcome)| {
-                let body = transaction.get_body();
-                let signer = outcome.consumes_sequence().then_some(&body.payer);
-                let target = (body.operation.get_target()).filter(|_| outcome.concerns_target());
-                Entry {
-                    feed_keys: list_keys(
-                        ledger,
-                        [signer, target].map(|name| name.and_then(find_index)),
-                    ),
-                    partition_key: PartitionKey::from_transaction(transaction),
-                }
-            });
-        self.batches.push(keys.collect());
+        let find_index = |name: &AccountId| Some(ledger.find_account(name)?.0);
+        let restore_execution = |(transaction, &outcome): (&Transaction, &Outcome)| {
+            let body = transaction.get_body();
+            let signer = outcome.consumes_sequence().then_some(&body.payer);
+            let target = (body.operation.get_target()).filter(|_| outcome.concerns_target());
+            let [consumer, target] = [signer, target].map(|name| name.and_then(find_index));
+            Execution {
+                outcome,
+                consumer,
+                target,
+            }
+        };
+        let executions = Vec::from_iter(transactions.iter().zip(outcomes).map(restore_execution));
+        self.add_executions(ledger, transactions, &executions);
+    }
+
+    /// Like [`Self::add_batch`], without looking up the accounts again.
+    pub fn add_executions(
+        &mut self,
+        ledger: &Ledger,
+        transactions: &[Transaction],
+        executions: &[Execution],
+    ) {
+        let create_entry = |(transaction, execution): (_, &Execution)| Entry {
+            feed_keys: list_keys(ledger, [execution.consumer, execution.target]),
+            partition_key: PartitionKey::from_transaction(transaction),
+        };
+        let entries = transactions.iter().zip(executions).map(create_entry);
+        self.batches.push(entries.collect());
     }
 
     /// Adds the block's next group of resolutions, after all of its batches.

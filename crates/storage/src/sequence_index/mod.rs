@@ -53,7 +53,7 @@ use crate::disk::DiskPath;
 
 /// The memory for filters unless a node sets another: all layers for 2.5 billion ids.
 pub const DEFAULT_FILTER_MIB: u64 = 6_144;
-/// Entries per table: below the 458,752 that fit in 2^19 buckets (17 MiB). Two tables exist at most.
+/// Entries per table, which take 20 MiB. Two tables exist at most.
 pub const TABLE_ENTRY_COUNT: usize = 400_000;
 /// Blocks per table. It bounds the gap after a crash when most blocks are empty.
 const TABLE_BLOCK_COUNT: u64 = 16_384;
@@ -137,8 +137,7 @@ impl Contents {
     fn search_tables(&self, keys: &[Key]) -> Vec<Entry> {
         let mut entries = Vec::new();
         for table in std::iter::once(&self.active).chain(self.frozen.as_deref()) {
-            keys.iter()
-                .for_each(|&key| table.copy_entries(key, &mut entries));
+            table.copy_entries(keys, &mut entries);
         }
         entries
     }

@@ -4,12 +4,11 @@
 //! An increment has the final value of everything that changed in its range of heights, so it applies to the state
 //! at any height of that range. It is derived data, and the loader verifies the result against its certificate.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
-use vatrena_ledger::{AccountIndex, AccountState, Workers};
+use vatrena_ledger::{AccountIndex, AccountState, Extent, Ledger, Workers};
 use vatrena_types::{Committee, Height, SequenceSet, StateCertificate};
 
 use super::SnapshotWriter;
@@ -26,37 +25,6 @@ const PARALLEL_FILE_COUNT: usize = 8;
 /// The increments take at most this fraction of the free space.
 const FREE_SPACE_DIVISOR: u64 = 4;
 
-/// The parts of an account that have changed, in ascending order of extent.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Extent {
-    Balance,
-    Sequences,
-    Account,
-}
-
-impl Extent {
-    fn compare_accounts(earlier: &AccountState, account: &AccountState) -> Self {
-        let AccountState {
-            id,
-            role,
-            key,
-            balance: _,
-            credit_limit,
-            status,
-            sequences,
-        } = earlier;
-        if (id, role, key) != (&account.id, &account.role, &account.key)
-            || (credit_limit, status) != (&account.credit_limit, &account.status)
-        {
-            Self::Account
-        } else if *sequences != account.sequences {
-            Self::Sequences
-        } else {
-            Self::Balance
-        }
-    }
-}
-
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Patch {
     Balance(i64),
@@ -70,14 +38,6 @@ impl Patch {
             Extent::Balance => Self::Balance(account.balance),
             Extent::Sequences => Self::Sequences(account.balance, account.sequences.clone()),
             Extent::Account => Self::Account(account.clone().into()),
-        }
-    }
-
-    fn get_extent(&self) -> Extent {
-        match self {
-            Self::Balance(_) => Extent::Balance,
-            Self::Sequences(..) => Extent::Sequences,
-            Self::Account(_) => Extent::Account,
         }
     }
 
@@ -96,27 +56,18 @@ impl Patch {
     }
 }
 
-/// The accounts that have changed since the last increment.
+/// The accounts that have changed since the last increment, in ascending order of index.
 #[derive(Default)]
-pub struct AccountPatches(HashMap<AccountIndex, Patch>);
+pub struct AccountPatches(Vec<(AccountIndex, Patch)>);
 
 impl AccountPatches {
-    /// `earlier` is the account at the previous checkpoint, or `None` if it was opened since.
-    pub fn add_change(
-        &mut self,
-        index: AccountIndex,
-        earlier: Option<&AccountState>,
-        account: &AccountState,
-    ) {
-        let extent = earlier.map_or(Extent::Account, |earlier| {
-            Extent::compare_accounts(earlier, account)
-        });
-        match self.0.entry(index) {
-            Entry::Occupied(mut entry) => {
-                entry.insert(Patch::new(extent.max(entry.get().get_extent()), account));
-            }
-            Entry::Vacant(entry) => _ = entry.insert(Patch::new(extent, account)),
-        }
+    /// Appends `changes`, which ascend from above all earlier ones, with their values in the retained state of `ledger`.
+    pub fn add_changes(&mut self, ledger: &Ledger, changes: &[(AccountIndex, Extent)]) {
+        let indexes = Vec::from_iter(changes.iter().map(|(index, _)| *index));
+        let accounts = changes.iter().zip(ledger.iter_retained_accounts(&indexes));
+        (self.0).extend(
+            accounts.map(|(&(index, extent), account)| (index, Patch::new(extent, account))),
+        );
     }
 }
 
@@ -205,9 +156,7 @@ pub fn write_increment(
         "{FILE_PREFIX}{base_height}-{}",
         end.certificate.statement.height
     );
-    let mut patches = Vec::from_iter(patches.0);
-    patches.sort_unstable_by_key(|(index, _)| *index);
-    let bytes = encode_checksummed(FORMAT_VERSION, &(end, patches));
+    let bytes = encode_checksummed(FORMAT_VERSION, &(end, patches.0));
     create_directory(directory)?;
     let total_bytes = measure_increment_bytes(directory) + bytes.len() as u64;
     let free_bytes =

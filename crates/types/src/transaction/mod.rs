@@ -498,6 +498,11 @@ impl Transaction {
         self.extension.as_ref()?.header.business_date
     }
 
+    #[inline]
+    pub(crate) fn get_version(&self) -> u8 {
+        self.version
+    }
+
     /// Returns whether the transaction has ids, and follows the rule that every transaction claims every id.
     #[inline]
     pub fn is_version_6(&self) -> bool {
