@@ -6,8 +6,11 @@
 
 **Cause.** The check above the evicted height, from [the previous fix](bug-eviction-above-a-suspect-segment.md), found the earlier segment, but left the suspect height. The search and the retention of local copies both start at that height.
 
-**Fix.** The check lowers the suspect height to the first missing segment, and the repair starts again there. The search also verifies the former suspect segment, since no listing shows a corrupt object. That height is only in memory: after a restart in between, a corrupt segment is found again by a read or a sample.
+**Fix.** The check lowers the suspect height to the first missing segment, and the repair starts again there.
 
-**Test.** `missing_segment_below_the_suspect_one_is_repaired_before_its_eviction` in crates/node/tests/recovery/stores.rs.
+The first fix kept the former suspect height only in memory, since no listing shows a corrupt object. After a restart during the earlier repair, the node evicted its copy of that corrupt segment.
+That height is deleted. The search now reads back every adopted segment with a local copy, also above the evicted height, and the suspect height follows it, so that eviction continues behind it.
 
-**Cost.** One more verification of a segment in that case.
+**Test.** `missing_segment_below_the_suspect_one_is_repaired_before_its_eviction` and `corrupt_segment_is_repaired_after_a_restart_during_the_repair_of_an_earlier_one` in crates/node/tests/recovery/stores.rs.
+
+**Cost.** In that case, and after a recovery that adopts blocks, the node reads back the sealed segments that it has not evicted, with one commit of the manifest each.

@@ -990,6 +990,45 @@ fn missing_segment_below_the_suspect_one_is_repaired_before_its_eviction() {
 }
 
 #[test]
+fn corrupt_segment_is_repaired_after_a_restart_during_the_repair_of_an_earlier_one() {
+    for restart_second in 3..8 {
+        let (chain, nodes) = (create_chain(44), create_nodes(0));
+        nodes[0].write_blocks(&chain[1..=12], true);
+        nodes[0].seal_blocks(&chain[12], true);
+        nodes[0].write_blocks(&chain[13..], true);
+        nodes[0].seal_blocks(&chain[44], false);
+        (nodes[0].store.objects.lock()).retain(|name, contents| {
+            let has_block =
+                |height| name.starts_with("log/") && parse_heights(name).contains(&height);
+            if has_block(32) {
+                contents.truncate(1);
+            }
+            !has_block(20)
+        });
+        let mut node = nodes[0].start_node();
+        for second in 0..60 {
+            if second == 2 {
+                (node.log.get_sealed_log().unwrap().read_block(Height(32))).unwrap_err();
+            } else if second == restart_second {
+                drop(node);
+                nodes[0].write_snapshot(&chain[44]);
+                node = nodes[0].start_node();
+            }
+            let results = Some(node.results.get_height_store());
+            (node.worker).run_round(Duration::from_secs(second), results, DiskSpace::default());
+        }
+        assert!(node.log.get_evicted_cursor().height > 32);
+        let sealed_log = node.log.get_sealed_log().unwrap();
+        for height in [20, 32] {
+            assert!(
+                sealed_log.read_block(Height(height)).is_ok(),
+                "block {height} is lost with restart_second = {restart_second}"
+            );
+        }
+    }
+}
+
+#[test]
 fn node_whose_store_has_an_unreported_damaged_segment_is_refused() {
     let (chain, mut nodes) = (create_chain(8), create_nodes(0));
     nodes[0].write_blocks(&chain[1..=5], true);

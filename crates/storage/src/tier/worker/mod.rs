@@ -95,8 +95,6 @@ pub struct TierWorker {
     repair: Option<Repair>,
     /// Set while segments are suspect, once [`Self::check_unevicted_segments`] has run: the evicted height at that time.
     suspect_end: Option<Height>,
-    /// The first height of a suspect segment whose repair waits for that of an earlier, missing one.
-    deferred_height: Option<Height>,
     repaired_count: u64,
     /// The mean size of the blocks that were last repaired.
     repaired_block_bytes: u64,
@@ -140,7 +138,6 @@ impl TierWorker {
             search: None,
             repair: None,
             suspect_end: None,
-            deferred_height: None,
             repaired_count: 0,
             repaired_block_bytes: config.segment_bytes,
             snapshot_height: Height(0),

@@ -94,7 +94,7 @@ impl TierWorker {
             state.mark_suspect(*heights.start());
             self.commit_locally(state)?;
             if self.state.suspect_height != previous_height {
-                (self.repair, self.search, self.deferred_height) = (None, None, previous_height);
+                (self.repair, self.search) = (None, None);
             }
         }
         self.suspect_end = Some(evicted_height);
@@ -102,7 +102,8 @@ impl TierWorker {
     }
 
     /// Returns the height of the next segment to verify. Of the suspect ones, that is the first, each that follows a
-    /// damaged one, each that is missing, the deferred one, and each adopted one that is about to replace a local copy.
+    /// damaged one, each that is missing, and each adopted one that has a local copy. No listing shows a corrupt
+    /// object, and `suspect_height` keeps only the first of several.
     fn select_suspect_height(&mut self) -> Result<Option<Height>> {
         let Some(suspect_height) = self.state.suspect_height else {
             return Ok(self.sampled_height.take());
@@ -113,7 +114,7 @@ impl TierWorker {
         if search.next_height < suspect_height {
             return Ok(Some(suspect_height));
         }
-        let adopted_height = (self.state.adopted_height).min(self.log.get_evicted_cursor().height);
+        let adopted_height = self.state.adopted_height;
         let headers = self.log.get_block_store().get_height_store();
         // The disk may have evicted the first blocks of a segment, and lack its last ones.
         let has_local_block = |first_height| {
@@ -126,9 +127,7 @@ impl TierWorker {
             })
         };
         for _ in 0..SEARCHED_ENTRY_COUNT {
-            if self.deferred_height == Some(search.next_height)
-                || (search.next_height <= adopted_height && has_local_block(search.next_height))
-            {
+            if search.next_height <= adopted_height && has_local_block(search.next_height) {
                 return Ok(Some(search.next_height));
             }
             if let Some(heights) = search.check_next_entry(&self.sealed_log)? {
@@ -172,7 +171,10 @@ impl TierWorker {
             || (self.search.as_ref()).is_none_or(|search| search.is_finished(&self.sealed_log))
         {
             self.set_suspect_height(None)?;
-            (self.search, self.deferred_height) = (None, None);
+            self.search = None;
+        } else if let Some(height) = height.filter(|_| self.state.suspect_height.is_some()) {
+            // Eviction follows the verification, and a restart continues it.
+            self.set_suspect_height(Some(height))?;
         }
         Ok(())
     }
