@@ -12,7 +12,7 @@ use vatrena_types::{Digest, Height};
 use crate::batch_store::quarantine_batches;
 use crate::disk::DiskPath;
 use crate::error::{IoContext, Result};
-use crate::files::{DirectoryLock, sync_directory};
+use crate::files::{DirectoryLock, create_directory, remove_durably, write_atomically};
 use crate::manifest::{Edit, Manifest, StoreEdit};
 use crate::node_directory::{
     BATCHES_DIRECTORY, BLOCKS_DIRECTORY, FEED_INDEX_DIRECTORY, RESULTS_DIRECTORY,
@@ -20,6 +20,8 @@ use crate::node_directory::{
 };
 use crate::segment_store::SegmentStore;
 use crate::{HeightStore, LogCursor, LogGap, snapshot_store};
+
+const INDEX_DIRECTORIES: [&str; 2] = [SEQUENCE_INDEX_DIRECTORY, FEED_INDEX_DIRECTORY];
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryPlan {
@@ -42,7 +44,8 @@ pub struct RecoverySummary {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Recovery {
     plan: RecoveryPlan,
-    /// By store: the first segment that is written after the recovery.
+    /// By store: the first segment that is written after the recovery. It has 0 for each index directory that gets a
+    /// marker file, which release 0.6.0 and a restore from the object store do not write.
     first_segments: BTreeMap<String, u32>,
     /// Whether the derived files above the kept block are gone.
     is_finished: bool,
@@ -115,7 +118,7 @@ pub fn commit_recovery(
     let (blocks, _blocks_lock) = open_store(BLOCKS_DIRECTORY)?;
     let (batches, _batches_lock) = open_store(BATCHES_DIRECTORY)?;
     let (results, _results_lock) = open_store(RESULTS_DIRECTORY)?;
-    let mut first_segments = BTreeMap::new();
+    let mut first_segments = BTreeMap::from(INDEX_DIRECTORIES.map(|name| (name.to_owned(), 0)));
     for store in [&blocks, &batches, &results] {
         first_segments.insert(store.name.clone(), sync_last_segment(store)?);
     }
@@ -183,19 +186,31 @@ pub fn list_recoveries(data_directory: impl Into<DiskPath>) -> Result<Vec<Recove
 /// Removes the derived files that a committed recovery has invalidated, and backs up the manifest. Every store does
 /// so before it writes.
 pub(crate) fn finish_recoveries(manifest: &Manifest) -> Result<()> {
-    let mut recoveries = manifest.get_state().recoveries.clone();
-    recoveries.retain(|_, recovery| !recovery.is_finished);
+    let recoveries = manifest.get_state().recoveries.clone();
     let data_directory = manifest.get_data_directory();
     for (index, mut recovery) in recoveries {
         let kept_height = recovery.plan.kept.height;
+        for name in INDEX_DIRECTORIES {
+            // The directory may be a volume that was not mounted before, so only its own marker shows the removal.
+            let directory = data_directory.join(name);
+            let marker = directory.join(format!("recovery-{index}"));
+            if !recovery.is_finished
+                || recovery.first_segments.contains_key(name)
+                    && !marker.try_exists().with_path("inspect", &marker)?
+            {
+                create_directory(&directory)?;
+                remove_runs_above(&directory, kept_height)?;
+                write_atomically(marker, &[])?;
+            }
+        }
+        if recovery.is_finished {
+            continue;
+        }
         let batches_directory = data_directory.join(BATCHES_DIRECTORY);
         if LogGap::read_file(&batches_directory)?.get_base_height() > Some(kept_height) {
             LogGap::Absent.write_file(&batches_directory)?;
         }
         snapshot_store::set_aside_snapshots(&data_directory.join(SNAPSHOT_DIRECTORY), kept_height)?;
-        for name in [SEQUENCE_INDEX_DIRECTORY, FEED_INDEX_DIRECTORY] {
-            remove_runs_above(&data_directory.join(name), kept_height)?;
-        }
         recovery.is_finished = true;
         let edits = [Edit::SetRecovery(index, recovery)];
         // In the backup it is finished, or else a restore would remove the derived files of the agreed chain.
@@ -208,17 +223,14 @@ pub(crate) fn finish_recoveries(manifest: &Manifest) -> Result<()> {
 
 /// The name of a run of either index begins with its first and its last height.
 fn remove_runs_above(directory: &DiskPath, kept_height: Height) -> Result<()> {
-    if !directory.try_exists().with_path("inspect", directory)? {
-        return Ok(());
-    }
     for path in directory.list_directory().with_path("list", directory)? {
         let parse_last_height = || {
             let stem = path.file_name()?.to_str()?.strip_suffix(".run")?;
             stem.split('-').nth(1)?.parse::<Height>().ok()
         };
         if parse_last_height() > Some(kept_height) {
-            path.remove_file().with_path("delete", &path)?;
+            remove_durably(&path)?;
         }
     }
-    sync_directory(directory)
+    Ok(())
 }

@@ -67,7 +67,14 @@ fn a_crash_at_any_write_applies_all_of_a_recovery_or_none() {
         |disk| commit_recovery(disk.get_path("/data"), &plan),
         |disk, result| {
             let node = Node::open(disk).unwrap();
-            let run_count = disk.list_files("/data/feed-index").len();
+            let exists = |name: &&str| {
+                let directory = disk.get_path("/data/feed-index");
+                directory.join(name).try_exists().unwrap()
+            };
+            let run_count = ["1-8-0.run", "9-12-0.run"]
+                .into_iter()
+                .filter(exists)
+                .count();
             if list_recoveries(disk.get_path("/data")).unwrap().is_empty() {
                 assert!(result.is_err() && node.has_blocks(&chain) && run_count == 2);
                 assert_eq!(node.log.get_batch_reader().list_quarantined(), []);
@@ -79,22 +86,32 @@ fn a_crash_at_any_write_applies_all_of_a_recovery_or_none() {
     );
 }
 
-/// A known issue: the runs are removed only once, and a run does not name its chain.
 #[test]
-#[should_panic(expected = "a run of the abandoned chain remains")]
 fn index_volume_that_was_unmounted_during_a_recovery_keeps_no_abandoned_run() {
     let chain = create_chain(0);
     let disk = create_disk(&chain);
     commit_recovery(disk.get_path("/data"), &create_plan(&chain)).unwrap();
-    // The volume is mounted before the start.
-    let directory = disk.get_path("/data/feed-index");
-    create_directory(directory.clone()).unwrap();
-    write_atomically(directory.join("9-12-0.run"), b"").unwrap();
-    Node::open(&disk).unwrap();
-    assert!(
-        !directory.join("9-12-0.run").try_exists().unwrap(),
-        "a run of the abandoned chain remains"
-    );
+    for name in ["/data/feed-index", "/data/sequence-index"] {
+        // The mount hides the files of the mount point.
+        let directory = disk.get_path(name);
+        create_directory(&directory).unwrap();
+        disk.remove_tree(name).unwrap();
+        create_directory(&directory).unwrap();
+        let [kept, later] = ["1-8-0.run", "9-12-0.run"].map(|name| directory.join(name));
+        write_atomically(&kept, b"").unwrap();
+        write_atomically(&later, b"").unwrap();
+        Node::open(&disk).unwrap();
+        assert!(
+            !later.try_exists().unwrap(),
+            "a run of the abandoned chain remains"
+        );
+        write_atomically(&later, b"").unwrap();
+        Node::open(&disk).unwrap();
+        assert!(
+            kept.try_exists().unwrap() && later.try_exists().unwrap(),
+            "a run of the agreed chain was removed"
+        );
+    }
 }
 
 fn remove_checkpoints(disk: &MemoryDisk) {
