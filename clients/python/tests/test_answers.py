@@ -1,6 +1,7 @@
 """The client applies the rules of the status to what a real node answers."""
 
 import contextlib
+import re
 import subprocess
 import time
 import uuid
@@ -19,6 +20,7 @@ from vatrena import (
     FormatError,
     Outcome,
     PaymentDetails,
+    QuotaExceededError,
     SecretKey,
     Settlement,
     WithheldError,
@@ -198,9 +200,6 @@ def test_expired_transaction_renews_its_ids(
     assert balance == 1_000_001
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WithheldError, reason="the ledger does not know who has submitted it"
-)
 def test_the_payees_member_cannot_renew_an_id_with_an_expired_transaction(
     binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -214,20 +213,33 @@ def test_the_payees_member_cannot_renew_an_id_with_an_expired_transaction(
         signed = send_payment(client, tmp_path, "1", details, first_date).receipt.transaction
         issue = "credential issue payee --member=member-1 --scope=submit,read-own"
         subprocess.run([binary, *issue.split()], cwd=tmp_path, check=True)
+        issue = "credential issue payer --member=member-0 --scope=submit,read-own"
+        subprocess.run([binary, *issue.split()], cwd=tmp_path, check=True)
+        other_details = PaymentDetails(0, reference="1002")
+        other = send_payment(client, tmp_path, "1", other_details, first_date).receipt.transaction
     for day in (2, 3):
         advance_to_day(day)
         confirmation = [binary, "member", "confirm-clock", "--dir=validator-1"]
         subprocess.run(confirmation, cwd=tmp_path, check=True)
+        # A node with anonymous access ignores credentials.
+        setting = f"anonymous_access = {str(day != 2).lower()}"
+        for path in tmp_path.glob("validator-*/node.toml"):
+            path.write_text(re.sub(r"anonymous_access = \w+", setting, path.read_text()))
         with (
             run_devnet(binary, tmp_path, 2),
             Client(genesis_path, credential=tmp_path / "payee.pem") as payee_client,
+            Client(genesis_path, credential=tmp_path / "payer.pem") as payer_client,
             Client(genesis_path) as client,
         ):
             if day == 2:
-                payee_client.submit_transactions([signed])
+                with pytest.raises(QuotaExceededError, match="only a credential of the payer's"):
+                    payee_client.submit_transactions([signed])
+                assert payer_client.submit_transactions([other])[0].is_settled
             else:
                 later_date = first_date + timedelta(days=day)
                 assert send_payment(client, tmp_path, "2", details, later_date).is_settled
+                with pytest.raises(WithheldError):
+                    send_payment(client, tmp_path, "2", other_details, later_date)
 
 
 def test_an_expired_receipt_does_not_get_a_future_payment_sent(

@@ -1,6 +1,6 @@
 //! The claims on payment ids that execution needs.
 
-use vatrena_types::{Day, Digest, IdDigest, IdMask, Operation, PublicKey, Rules, Transaction};
+use vatrena_types::{Day, Digest, IdDigest, IdMask, PublicKey, Rules, Transaction};
 
 /// What is known about all claims on one id that are in force.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -75,7 +75,7 @@ impl UsedIds {
     }
 
     /// Returns whether `transaction`, which has expired, is a duplicate of an earlier date, which renews its ids and
-    /// uses no further one. A `Void` is excluded, since clients give expired ones to nodes as proofs of their key.
+    /// uses no further one.
     #[cold]
     pub(crate) fn renews_after_expiry(
         &self,
@@ -83,13 +83,8 @@ impl UsedIds {
         rules: &Rules,
         timestamp_ms: u64,
     ) -> bool {
-        rules.requires_renewal_proof()
-            && transaction.is_version_6()
-            && !matches!(transaction.get_body().operation, Operation::Void { .. })
+        rules.may_renew_after_expiry(transaction, timestamp_ms)
             && (transaction.get_id_digests().iter()).all(|&digest| self.get_claim(digest).is_some())
-            && rules.check_business_date(transaction, timestamp_ms).is_ok()
-            && (transaction.get_business_date())
-                .is_some_and(|date| date < Day::from_timestamp_ms(timestamp_ms))
     }
 
     /// Returns the fields of `transaction` whose ids are used.

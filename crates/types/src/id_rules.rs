@@ -59,6 +59,21 @@ impl Rules {
         self.has_version_3() && self.id_window_days.is_some()
     }
 
+    /// Returns whether `transaction` has expired at `timestamp_ms`, and renews its ids all the same if all are used.
+    /// A `Void` does not, since clients give expired ones to nodes as proofs of their key.
+    pub fn may_renew_after_expiry(self, transaction: &Transaction, timestamp_ms: u64) -> bool {
+        timestamp_ms > transaction.get_body().expires_at_ms
+            && self.requires_renewal_proof()
+            && transaction.is_version_6()
+            && !matches!(
+                transaction.get_body().operation,
+                crate::Operation::Void { .. }
+            )
+            && self.check_business_date(transaction, timestamp_ms).is_ok()
+            && (transaction.get_business_date())
+                .is_some_and(|date| date < Day::from_timestamp_ms(timestamp_ms))
+    }
+
     /// Fails if `transaction` needs a later protocol version, or has ids in a version that no longer has an effect.
     #[inline]
     pub fn check_version(self, transaction: &Transaction) -> Result<(), TransactionError> {

@@ -38,6 +38,8 @@ enum Forecast {
     UnprotectedCredit,
     /// Its UUID is used in another encoding or field, and protocol version 2 would pay it again.
     UnprotectedUuid,
+    /// It has expired and may renew its ids, and another member than their owner submits it.
+    ForeignRenewal,
     /// It has a used id and no own receipt. It counts as a copy, or as a failure if those are scarce.
     Duplicate { payer: Role },
     /// A duplicate that makes its ids last longer, which only its execution can do. It counts as a copy.
@@ -143,7 +145,9 @@ impl Screener {
                         if refusal.cause() == RefusalCause::ExpectedRejection
                             && !matches!(
                                 forecast,
-                                Forecast::UnprotectedCredit | Forecast::UnprotectedUuid
+                                Forecast::UnprotectedCredit
+                                    | Forecast::UnprotectedUuid
+                                    | Forecast::ForeignRenewal
                             )
                         {
                             api.context.metrics.count_failure_quota_refusal();
@@ -207,6 +211,9 @@ fn find_exhaustion(
         ),
         Forecast::UnprotectedUuid => Some(
             "the payment's UUID is already used in another encoding or field, and protocol version 2 would pay it again (vatrena lookup; vatrena change propose --protocol-version 3)",
+        ),
+        Forecast::ForeignRenewal => Some(
+            "the transaction has expired, and only a credential of the payer's member can renew its ids with it (vatrena lookup)",
         ),
         _ => None,
     };
@@ -286,6 +293,15 @@ fn forecast_outcome(
             transaction.is_version_6() && !used_ids.find_used_fields(transaction, &rules).is_empty()
         }
     };
+    // The payee's bank has these bytes too. `used_ids` may omit claims, so only a known one rules out a renewal.
+    if rules.may_renew_after_expiry(transaction, now_ms)
+        && let Some(header) = transaction.get_payment_header()
+        && (ticket.session.principal.get_charged_member())
+            .is_some_and(|member| member != header.member)
+        && used_ids.is_renewal(transaction, now_ms)
+    {
+        return Forecast::ForeignRenewal;
+    }
     if let Ok(index) = authorization
         && is_repetition
         && rules.id_window_days.is_some()
