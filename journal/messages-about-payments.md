@@ -21,7 +21,7 @@ Earlier fixes had each added one more compared field.
 ## What remains
 
 - A second payment that never reached a sender, or that 0.6.0 rejected, has no marker. A request with only its id is then the same message as one about the first payment.
-- The log does not show the routing id of a payment that signs no agent, so its message has the member's present one. If that id moves, and its new owner has such a payment with the same id and quoted fields, a return selects that one.
+- The log does not show the routing id of a payment that signs no agent, so its message has the member's present one. If that id moves, and its new owner has such a payment with the same id and quoted fields, a return selected that one, until the ledger [recorded former owners](limits-of-selection.md#a-moved-bic).
 
 ## The search
 

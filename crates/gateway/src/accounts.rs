@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep};
 use vatrena_keys::SigningKey;
 use vatrena_payments::{Agent, Payer};
 use vatrena_types::{
-    Account, AccountId, Directory, MessageSigner, PublicKey, Signature, SigningError,
+    Account, AccountId, Directory, FormerRoutingIds, MessageSigner, PublicKey, Signature,
+    SigningError,
 };
 
 use crate::Gateway;
@@ -28,6 +29,7 @@ pub(crate) type LastRead = Mutex<Option<(Instant, Result<Arc<AccountSnapshot>, S
 
 pub struct AccountSnapshot {
     pub directory: Directory,
+    former_ids: FormerRoutingIds,
     /// The bank's settlement accounts that exist. Never empty.
     pub payers: HashMap<AccountId, Payer>,
     keys: BTreeMap<AccountId, Signer>,
@@ -92,6 +94,7 @@ impl Gateway {
         Agent {
             genesis: self.get_genesis(),
             directory: &snapshot.directory,
+            former_ids: &snapshot.former_ids,
             member: self.member,
             now_ms: self.bank.client.get_ledger_time_ms(),
         }
@@ -149,13 +152,15 @@ impl Gateway {
                 result => result.map(|proof| Some(proof?.account)),
             }
         }));
+        let (accounts, former_ids) = tokio::join!(accounts, self.read_former_ids(&directory));
         let mut snapshot = AccountSnapshot {
             directory,
+            former_ids: former_ids?,
             payers: HashMap::default(),
             keys: BTreeMap::new(),
             read_at,
         };
-        for account in accounts.await?.into_iter().flatten() {
+        for account in accounts?.into_iter().flatten() {
             if let Some(mut payer) = Payer::from_account(genesis, &account)
                 .ok()
                 .filter(|payer| payer.member == self.member)
@@ -173,6 +178,22 @@ impl Gateway {
             "{name} has no settlement account"
         );
         Ok(snapshot)
+    }
+
+    /// Call it after the read of `directory`, so that the result includes each move that led to it.
+    async fn read_former_ids(&self, directory: &Directory) -> Result<FormerRoutingIds> {
+        let mut former_ids = FormerRoutingIds::default();
+        if let Some(holder) = directory.members.get(usize::from(FormerRoutingIds::HOLDER)) {
+            let proof = self.bank.client.get_account(holder.name).await?;
+            let status = &proof.context("a member has no account")?.account.status;
+            let stored = (status.get_member_record()).and_then(|record| record.directory.clone());
+            former_ids.0 = stored.unwrap_or_default();
+        }
+        // The ledger records no move before protocol version 3.
+        if let Some(initial) = self.get_genesis().get_directory() {
+            former_ids.record_losses(&initial, directory);
+        }
+        Ok(former_ids)
     }
 
     /// Reads the key only after its rotation. A token must sign, so that its failure shows before a payment does.

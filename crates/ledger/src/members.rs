@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use vatrena_types::{
-    AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Digest, Directory, IndexedDirectory,
-    MemberRecord, Operation, Outcome, Role, RoutingId, Rules, SequenceRange, Transaction,
-    ValidatorIndex, decode,
+    AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Digest, Directory, FormerRoutingIds,
+    IndexedDirectory, MemberRecord, Operation, Outcome, Role, RoutingId, Rules, SequenceRange,
+    Transaction, ValidatorIndex, decode,
 };
 
 use crate::operations::{OperationResult, check_condition};
@@ -188,8 +188,26 @@ pub(crate) fn approve_directory(
     let is_valid = directory.validate_profiles(&ledger.members.names).is_ok();
     check_condition(is_valid, Outcome::InvalidDirectory)?;
     clear_approvals(ledger);
+    if ledger.rules.has_version_3() {
+        record_former_ids(ledger, &directory);
+    }
     adopt_directory(ledger, &directory);
     Ok(())
+}
+
+/// Records the routing ids that the members lose by the adoption of `next`.
+fn record_former_ids(ledger: &mut Ledger, next: &Directory) {
+    let holder = FormerRoutingIds::HOLDER;
+    let (Some(previous), Some(_)) = (ledger.get_directory(), find_account_index(ledger, holder))
+    else {
+        return;
+    };
+    let stored = find_record(ledger, holder).and_then(|record| record.directory.clone());
+    let mut former_ids = FormerRoutingIds(stored.unwrap_or_default());
+    former_ids.record_losses(previous, next);
+    if former_ids != FormerRoutingIds::default() {
+        edit_record(ledger, holder).directory = Some(former_ids.0);
+    }
 }
 
 /// Returns true, and changes nothing, if `member` completes a majority of the active members for

@@ -280,7 +280,8 @@ pub(crate) fn check_owner(
 /// The part of the state that only a member's account has.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MemberRecord {
-    /// In the first member's account only: the directory in force, with one profile per validator.
+    /// In the first member's account, the directory in force, with one profile per validator. In the second one's,
+    /// the [`FormerRoutingIds`](crate::FormerRoutingIds).
     pub directory: Option<Directory>,
     /// The digest of the directory or change that this member has approved since the last adoption.
     pub approval: Option<Digest>,

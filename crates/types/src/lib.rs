@@ -27,6 +27,7 @@ mod execution;
 mod feed;
 mod feed_partition;
 mod follow_up;
+mod former_routing_ids;
 mod genesis;
 mod head_proof;
 mod height;
@@ -99,6 +100,7 @@ pub use feed_partition::{
     FeedPartition, FeedPartitionError, MAX_FEED_PARTITION_COUNT, PartitionKey,
 };
 pub use follow_up::{FollowUp, Original};
+pub use former_routing_ids::FormerRoutingIds;
 pub use genesis::{
     Currency, GENESIS_VERSION, Genesis, GenesisError, LegacyCommitRule, Parameters, Validator,
     is_valid_host,

@@ -52,6 +52,27 @@ async fn a_message_right_after_a_change_of_the_directory_is_judged_by_the_new_on
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_return_with_a_moved_bic_pays_nobody_if_both_owners_have_used_its_id() {
+    const MOVED_BIC: &str = "NEWBANK0";
+    let devnet = start_devnet();
+    let creditor = Hub::open_connection(&devnet, 1).await;
+    for index in [0, 2] {
+        assign_bic(&devnet, MOVED_BIC, index);
+        let payment = format_payment("T1", "1.00", false).replace(BIC_A, MOVED_BIC);
+        let debtor = Hub::open_connection(&devnet, index).await;
+        assert_eq!(debtor.post_message(&payment).await, "ACSC");
+    }
+    let message = format_return("R1", "T1", "1.00");
+    let ambiguous = message.replace(BIC_A, MOVED_BIC);
+    assert_eq!(creditor.post_message(&ambiguous).await, "PDNG NARR");
+    let agent = format!(
+        "</RtrRsnInf><OrgnlTxRef><DbtrAgt><FinInstnId><BICFI>{MOVED_BIC}</BICFI></FinInstnId></DbtrAgt></OrgnlTxRef>"
+    );
+    let named = message.replace("</RtrRsnInf>", &agent);
+    assert_eq!(creditor.post_message(&named).await, "ACSC");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_resent_return_keeps_its_status_after_its_debtor_agent_has_left_the_directory() {
     let devnet = start_devnet();
     let [debtor, creditor] = [

@@ -6,8 +6,8 @@ use vatrena_ledger::{
 use vatrena_types::Outcome::*;
 use vatrena_types::testing::{TestNetwork, get_euro, parse_account};
 use vatrena_types::{
-    AccountStatus, DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, Operation, Outcome,
-    PaymentDetails, Transaction, ValidatorIndex, decode, encode,
+    AccountStatus, DEFAULT_MAX_ACCOUNTS, Directory, FormerRoutingIds, MemberProfile, Operation,
+    Outcome, PaymentDetails, Transaction, ValidatorIndex, decode, encode,
 };
 
 use crate::{
@@ -89,6 +89,27 @@ impl OldNetwork {
     fn restore_snapshot(&mut self) {
         self.ledger =
             Ledger::from_accounts(decode(&encode(self.ledger.get_accounts())).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn only_protocol_version_3_records_the_former_owners_of_a_routing_id() {
+    for (genesis_version, expected) in [(5, &[][..]), (6, &["member-0", "member-2"])] {
+        let mut network = OldNetwork::with_genesis_version(genesis_version);
+        for owner in [Some("member-0"), None, Some("member-2"), Some("member-3")] {
+            let profile = owner.map(|owner| create_profile(owner, &["BANKAAAA"], &[]));
+            network.adopt_profiles(Vec::from_iter(profile));
+        }
+        network.restore_snapshot();
+        let record = (get_account(&network.ledger, "member-1").status).get_member_record();
+        let stored = record.and_then(|record| record.directory.clone());
+        assert_eq!(stored.is_none(), expected.is_empty());
+        let (former_ids, id) = (
+            FormerRoutingIds(stored.unwrap_or_default()),
+            "BANKAAAA123".parse().unwrap(),
+        );
+        assert!((former_ids.iter_owners(&id)).eq(expected.iter().map(|name| parse_account(name))));
+        assert!(network.ledger.get_directory().unwrap().members[3].is_agent(&id));
     }
 }
 

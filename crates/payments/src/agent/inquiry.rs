@@ -19,6 +19,8 @@ pub struct Inquiry {
     /// The members that may own the ids, the likeliest first. Empty only with `agent_error`. Today's directory only
     /// proposes them: an agent may have moved since the payment.
     pub(super) owners: Vec<ValidatorIndex>,
+    /// The members that have lost a quoted id of the owner's agent. Empty if the message names that bank otherwise.
+    pub(super) former_owners: Vec<ValidatorIndex>,
     pub(super) namespace: IdNamespace,
     /// The payer and the sequence of a payment without ids.
     pub(super) sequence: Option<(AccountId, u64)>,
@@ -90,7 +92,8 @@ impl Inquiry {
 
     /// Returns the key under which an instant payment with these ids awaits its answer, if only one can.
     pub fn get_reservation_key(&self) -> Option<ReservationKey> {
-        (self.owners.len() == 1).then(|| ReservationKey::new(self.owners[0], &self.ids[0]))
+        (self.owners.len() == 1 && self.former_owners.is_empty())
+            .then(|| ReservationKey::new(self.owners[0], &self.ids[0]))
     }
 
     /// Returns the status of a payment whose answer, with or without a `rejection`, has taken effect.
@@ -111,7 +114,7 @@ impl Inquiry {
 }
 
 /// The claim of a sequence has no member, so any one serves for a transaction without details.
-fn get_owner(transaction: &Transaction) -> ValidatorIndex {
+pub(super) fn get_owner(transaction: &Transaction) -> ValidatorIndex {
     let header = transaction.get_payment_header();
     header.map(|header| header.member).unwrap_or_default()
 }
@@ -175,6 +178,7 @@ impl Agent<'_> {
                 Ok(owners) => (owners, None),
                 Err(error) => (Vec::new(), Some(error.to_string())),
             };
+        let mut former_owners = self.list_former_owners(message_type, &reference, namespace);
         let mut own_ids = reference.ids.clone();
         own_ids
             .uetr
@@ -190,6 +194,7 @@ impl Agent<'_> {
                 reference: reference.clone(),
                 message_type,
                 owners: owners.clone(),
+                former_owners: former_owners.clone(),
                 namespace,
                 sequence: None,
                 ids: literal_ids,
@@ -200,7 +205,7 @@ impl Agent<'_> {
             })
         });
         if sequence.is_some() && agent_error.is_none() {
-            owners = vec![self.member];
+            (owners, former_owners) = (vec![self.member], Vec::new());
         }
         if owners.is_empty() && agent_error.is_none() {
             agent_error = Some(match (reference.agents.debtor.first(), &sequence_error) {
@@ -228,6 +233,7 @@ impl Agent<'_> {
             reference,
             message_type,
             owners,
+            former_owners,
             namespace,
             sequence,
         })
@@ -281,6 +287,39 @@ impl Agent<'_> {
             }
         }
         Ok(owners)
+    }
+
+    /// Returns [`Inquiry::former_owners`].
+    fn list_former_owners(
+        self,
+        message_type: MessageType,
+        reference: &Reference,
+        namespace: IdNamespace,
+    ) -> Vec<ValidatorIndex> {
+        let agents = &reference.agents;
+        let ids = match is_sent_by_debtor(namespace) {
+            _ if message_type == MessageType::Recall => return Vec::new(),
+            true if reference.debtor_member.is_some() => return Vec::new(),
+            true => [&agents.debtor, &agents.instructing],
+            false => [&agents.creditor, &agents.instructed],
+        };
+        // The receiver of a status request about the bank's own transaction is not its owner.
+        let is_own = (ids.into_iter().flatten()).any(|id| self.find_agent(id) == Some(self.member));
+        let counterparty = (reference.counterparty.iter())
+            .filter(|id| !is_own && self.find_agent(id) != Some(self.member));
+        let mut former_owners = Vec::new();
+        for id in ids.into_iter().flatten().chain(counterparty) {
+            let (owner, previous_count) = (self.find_agent(id), former_owners.len());
+            let members = (self.former_ids.iter_owners(id))
+                .filter_map(|name| self.genesis.find_member(&name));
+            former_owners.extend(members.filter(|&member| Some(member) != owner));
+            if owner.is_some() && former_owners.len() == previous_count {
+                return Vec::new();
+            }
+        }
+        former_owners.sort();
+        former_owners.dedup();
+        former_owners
     }
 
     /// Returns what the report on `inquiry` quotes of its payment, `transaction`.

@@ -14,8 +14,8 @@ use vatrena_payment_file::{
     MessageType, PaymentFile, PaymentSummary, Problems, ReasonCode, TransferIds,
 };
 use vatrena_types::{
-    AccountId, CurrencyCode, Day, Directory, Genesis, RoutingId, Transaction, ValidatorIndex,
-    format_amount,
+    AccountId, CurrencyCode, Day, Directory, FormerRoutingIds, Genesis, RoutingId, Transaction,
+    ValidatorIndex, format_amount,
 };
 
 pub use delivery::{Delivery, OutgoingMessage};
@@ -69,6 +69,7 @@ impl Side {
 pub struct Agent<'a> {
     pub genesis: &'a Genesis,
     pub directory: &'a Directory,
+    pub former_ids: &'a FormerRoutingIds,
     pub member: ValidatorIndex,
     /// The Unix time.
     pub now_ms: u64,

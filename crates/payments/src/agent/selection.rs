@@ -5,6 +5,7 @@ use vatrena_types::{
     Claim, Day, Operation, Outcome, SettlementReceipt, Transaction, ValidatorIndex,
 };
 
+use super::inquiry::get_owner;
 use super::{Agent, Inquiry, Mismatch};
 use crate::status::find_void_reason;
 use crate::{Decision, Rejection, Status, Transfer};
@@ -108,7 +109,34 @@ impl Agent<'_> {
         Ok(merge_readings(finding, literal_finding))
     }
 
+    /// A moved id does not show which bank is meant, so a payment of its former bank must be ruled out.
     async fn select_by_reading<E, F>(
+        self,
+        inquiry: &Inquiry,
+        look_up_claim: &impl Fn(Claim) -> F,
+    ) -> Result<Finding<StoredPayment>, E>
+    where
+        F: Future<Output = Result<Finding<StoredPayment>, E>>,
+    {
+        let finding = self.select_among_owners(inquiry, look_up_claim).await?;
+        for &owner in &inquiry.former_owners {
+            let is_selected = matches!(&finding, Finding::Found(payment)
+                if get_owner(&payment.receipt.transaction) == owner);
+            if !is_selected
+                && (Box::pin(self.find_payment(inquiry, owner, look_up_claim)).await?).is_possible()
+            {
+                return Ok(Finding::Mismatch(Mismatch::create_unproven(format_args!(
+                    "the quoted agent has moved from {}, which also has a transaction with these ids; name the bank \
+                     in question by an id that has never moved in InstdAgt or Assgne, or as the only content of \
+                     OrgnlTxRef/DbtrAgt by its member name in FinInstnId/Nm",
+                    self.genesis.validators[owner].name
+                ))));
+            }
+        }
+        Ok(finding)
+    }
+
+    async fn select_among_owners<E, F>(
         self,
         inquiry: &Inquiry,
         look_up_claim: &impl Fn(Claim) -> F,

@@ -52,6 +52,7 @@ impl Banks {
         Agent {
             genesis: &self.network.genesis,
             directory: &self.directory,
+            former_ids: Box::leak(Box::default()),
             member: ValidatorIndex(index),
             now_ms: NOW_MS,
         }

@@ -16,8 +16,8 @@ use vatrena_payments::{
 };
 use vatrena_types::testing::{TestNetwork, derive_key, get_euro, parse_account};
 use vatrena_types::{
-    AccountId, Claim, Day, Digest, Directory, IdField, MemberProfile, Operation, Outcome,
-    PaymentDetails, ReasonCode, ReservationKey, SecretKey, SettlementReceipt, Transaction,
+    AccountId, Claim, Day, Digest, Directory, FormerRoutingIds, IdField, MemberProfile, Operation,
+    Outcome, PaymentDetails, ReasonCode, ReservationKey, SecretKey, SettlementReceipt, Transaction,
     ValidatorIndex,
 };
 
@@ -29,6 +29,7 @@ pub const NOW_MS: u64 = 1_800_000_000_000;
 pub struct Banks {
     pub network: TestNetwork,
     pub directory: Directory,
+    pub former_ids: FormerRoutingIds,
     pub log: Vec<SettlementReceipt>,
     pub ledger: Option<Ledger>,
     /// The number of blocks and administrative operations that `ledger` has executed.
@@ -80,6 +81,7 @@ impl Banks {
         let mut banks = Self {
             network: TestNetwork::with_payment_ids(BICS.len(), None),
             directory: Directory::default(),
+            former_ids: FormerRoutingIds::default(),
             log: Vec::new(),
             ledger: None,
             operation_count: 0,
@@ -127,8 +129,10 @@ impl Banks {
             routing_ids: vec![bic.parse().unwrap()],
             ..MemberProfile::new(name)
         });
+        let previous = self.directory.clone();
         self.directory.members = profiles.collect();
         (self.directory.members[bank].routing_ids).push(MOVED_BIC.parse().unwrap());
+        self.former_ids.record_losses(&previous, &self.directory);
         if self.ledger.is_some() {
             self.approve_directory();
         }
@@ -138,6 +142,7 @@ impl Banks {
         Agent {
             genesis: &self.network.genesis,
             directory: &self.directory,
+            former_ids: &self.former_ids,
             member: ValidatorIndex::from_usize(bank),
             now_ms: self.now_ms,
         }

@@ -392,11 +392,7 @@ impl Run {
         let xml = self.set_creation_date(&xml);
         let selected_id = self.select_transaction(bank, &xml);
         if is_status_request {
-            // The manual requires the former bank of a moved debtor agent as `InstdAgt`.
-            let lacks_former_bank = quotation.debtor_agent == MOVED_BIC
-                && self.moved_bic_owner != intent.debtor
-                && receiver != BICS[intent.debtor];
-            let meant_intent = Some(&intent).filter(|_| !is_misquoted && !lacks_former_bank);
+            let meant_intent = Some(&intent).filter(|_| !is_misquoted);
             self.request_status((bank, &xml), selected_id, meant_intent)?;
         }
         let Some(transaction_id) = selected_id else {

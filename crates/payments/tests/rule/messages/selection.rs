@@ -97,11 +97,46 @@ fn a_moved_bic_selects_no_payment_without_a_signed_agent() {
     return_after_move(false);
 }
 
-/// A known issue: both payments are then delivered with this BIC, and the directory has no history.
+/// Both payments are then delivered with this BIC.
 #[test]
-#[should_panic(expected = "the return pays the new owner")]
 fn a_moved_bic_selects_no_payment_of_a_bank_whose_first_id_it_is() {
     return_after_move(true);
+}
+
+#[test]
+fn a_return_names_its_bank_if_both_owners_of_a_bic_have_used_its_id() {
+    let create_payment = |id| Fields {
+        debtor_agent: MOVED_BIC.into(),
+        ..Fields::create_payment(id)
+    };
+    let (payment, unique) = (create_payment("T1"), create_payment("T2"));
+    let mut banks = settle_payment(&payment);
+    banks.move_bic(2);
+    for fields in [&payment, &unique] {
+        assert_eq!(banks.post_message(2, &fields.format_transfer()), "ACSC");
+    }
+    for receiver in ["", MOVED_BIC] {
+        for xml in [
+            payment.format_return("R1", receiver),
+            payment.format_status_request(receiver),
+        ] {
+            assert_eq!(banks.post_message(1, &xml), "PDNG NARR", "{xml}");
+        }
+    }
+    let named_return = (payment.format_return("R1", "")).replace(
+        &format_agent("DbtrAgt", MOVED_BIC),
+        "<DbtrAgt><FinInstnId><Nm>member-2</Nm></FinInstnId></DbtrAgt>",
+    );
+    for (xml, payee) in [
+        (payment.format_return("R1", BICS[0]), 0),
+        (payment.format_return("R1", BICS[2]), 2),
+        (named_return, 2),
+        (unique.format_return("R1", ""), 2),
+    ] {
+        let mut banks = banks.clone();
+        assert_eq!(banks.post_message(1, &xml), "ACSC", "{xml}");
+        assert_eq!(banks.get_last_transfer().payee, get_account(payee));
+    }
 }
 
 #[test]
