@@ -13,7 +13,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
 | [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 72 |
-| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 37 |
+| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 38 |
 | [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 31 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
@@ -473,6 +473,7 @@ See [protocol versions](../protocol-versions.md).
 - [One bad sector stops `recovery apply` halfway, and then every start](bug-bad-sector-blocks-apply.md)
 - [A bad sector under a record's header was repaired only by a restart](bug-bad-sector-under-framing.md)
 - [A validator that drops a corrupt unordered batch counts as correct](bug-corrupt-unordered-batch-is-not-a-lost-disk.md)
+- [An old result record that was corrupt on every node halted execution](bug-corrupt-old-result-halts-execution.md)
 - [A crash just after a repair undoes it, and the damage is forgotten](bug-crash-after-repair-forgets-damage.md)
 - [One corrupt result record made a restart replay the whole log](bug-damaged-result-discards-snapshots.md)
 - [A validator with a damaged write-ahead log counts as correct](bug-damaged-wal-is-not-a-lost-disk.md)

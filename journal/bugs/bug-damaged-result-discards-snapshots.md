@@ -16,4 +16,4 @@ Two attempts failed. Both resumed at the snapshot at once, and listed the absent
 
 **Test.** `restart_resumes_at_the_snapshot_above_a_corrupt_result_record`, `result_record_that_is_corrupt_on_every_node_is_computed_again` and `a_record_whose_entry_is_erased_in_memory_fails_the_scan`.
 
-**Cost.** Such a start opens its API only after the fetch, or 10 s later. A record before the store's last checkpoint is still only fetched from peers, however long that takes.
+**Cost.** Such a start opens its API only after the fetch, or 10 s later. A record before the store's last checkpoint is only fetched from peers, [unless it halts execution](bug-corrupt-old-result-halts-execution.md).

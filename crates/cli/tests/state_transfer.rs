@@ -5,7 +5,7 @@ mod harness;
 use std::fs;
 
 use harness::cluster::Cluster;
-use harness::{PORTS_PER_NODE, Signal, reserve_ports, wait_until};
+use harness::{PORTS_PER_NODE, Process, Signal, reserve_ports, wait_until};
 use vatrena_node::control::Phase;
 use vatrena_node::operator::{FindingCode, StatusReport};
 use vatrena_storage::{
@@ -285,6 +285,10 @@ fn results_that_are_deleted_during_a_backfill_are_fetched_again() {
 /// checkpoint of its store, so the next start skips it.
 fn corrupt_result_record(cluster: &mut Cluster, name: &str, height: Height) {
     cluster.stop_node(name, Signal::TERM);
+    flip_record_bit(cluster, name, height);
+}
+
+fn flip_record_bit(cluster: &Cluster, name: &str, height: Height) {
     let directory = NodeDirectory(cluster.get_path(name)).get_results_directory();
     let record = HeightStore::open_read_only(&directory)
         .unwrap()
@@ -327,6 +331,52 @@ fn result_record_that_is_corrupt_on_every_node_is_computed_again() {
     cluster.start_validators();
     let pay = "pay --from alice --to member-0.EUR --amount 7 --reference NEW --timeout 100";
     cluster.run_command(pay).assert_exit(0);
+}
+
+#[test]
+fn old_result_record_that_every_index_needs_and_no_node_has_is_computed_again() {
+    let mut cluster = Cluster::create_stopped(3);
+    start_with_history(&mut cluster);
+    let names = cluster.list_validators();
+    for name in &names {
+        cluster.stop_node(name, Signal::TERM);
+        let directory = NodeDirectory(cluster.get_path(name));
+        let results_directory = directory.get_results_directory();
+        // An opening that rebuilds the index writes a checkpoint, so no later start scans the corrupt record.
+        let store = HeightStore::open_with_segment_bytes(&results_directory, 4096).unwrap();
+        let record = store.get_record(Height(1)).unwrap().unwrap();
+        for _ in 0..=4096 / record.len() {
+            store.put_record(Height(1), &record).unwrap();
+        }
+        store.sync_records().unwrap();
+        drop(store);
+        _ = fs::remove_file(results_directory.join("checkpoint"));
+        drop(HeightStore::open(&results_directory).unwrap());
+        flip_record_bit(&cluster, name, Height(2));
+        let store = HeightStore::open(&results_directory).unwrap();
+        assert!(store.is_corrupt(Height(2)));
+        fs::remove_dir_all(directory.get_sequence_index_directory()).unwrap();
+    }
+    for name in &names {
+        cluster.start_node(name);
+    }
+    let pay = "pay --from alice --to member-0.EUR --amount 7 --reference NEW --timeout 120";
+    let mut payment = Process::spawn_command(&cluster.get_path(""), pay);
+    while payment.is_running() {
+        // As the service does.
+        for name in &names {
+            if !cluster.processes.get_mut(name).unwrap().is_running() {
+                cluster.processes.remove(name);
+                cluster.start_node(name);
+            }
+        }
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    assert!(
+        payment.wait_for_exit().success(),
+        "{}",
+        payment.read_output()
+    );
 }
 
 /// A known issue: a node serves no result record while it waits for one.

@@ -160,7 +160,7 @@ fn start_with_increments(
     } = load_state(
         &snapshot_directory,
         &membership.committee,
-        results.get_stored_height(),
+        results.get_resumable_height(),
         &workers,
         || load_genesis_ledger(&membership.genesis, &context.directory, &workers),
     )?;

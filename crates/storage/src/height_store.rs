@@ -325,6 +325,16 @@ impl HeightStore {
         required_heights.retain(|height| corrupt_heights.contains(height));
     }
 
+    /// Returns the lowest height of [`Self::request_repair`] that still awaits its repair.
+    pub fn find_required_height(&self) -> Option<Height> {
+        let corrupt_heights = self.corrupt_heights.lock();
+        let required_heights = self.required_heights.lock();
+        required_heights
+            .intersection(&corrupt_heights)
+            .next()
+            .copied()
+    }
+
     /// Returns whether the node cannot proceed without the repair of `height`.
     pub(crate) fn is_repair_required(&self, height: Height) -> bool {
         self.required_heights.lock().contains(&height)

@@ -8,10 +8,15 @@ use vatrena_ledger::{BatchResults, Certificates, ResultRecord, SettledBlock};
 use vatrena_types::{Height, decode, encode};
 
 use crate::disk::DiskPath;
-use crate::{HeightStore, Result, StorageError};
+use crate::files::remove_durably;
+use crate::{HeightStore, Result, StorageError, read_checksummed, write_checksummed};
 
 /// The first byte of a record.
 const FORMAT_VERSION: u8 = 1;
+
+/// Has the height of [`ResultStore::require_record`].
+const REQUIRED_RECORD_FILE: &str = "required-record";
+const REQUIRED_RECORD_VERSION: u32 = 1;
 
 /// Complete blocks stay in memory up to both of these bounds.
 const MAX_RECENT_BLOCKS: usize = 512;
@@ -52,6 +57,7 @@ struct RecentBlocks {
 /// The certified blocks: the recent ones in memory, and the complete ones on disk.
 pub struct ResultStore {
     store: HeightStore,
+    required_record_path: DiskPath,
     recent: Mutex<RecentBlocks>,
     certified_height: watch::Sender<Height>,
 }
@@ -65,7 +71,9 @@ impl ResultStore {
         directory: impl Into<DiskPath>,
         segment_bytes: u32,
     ) -> Result<Self> {
+        let directory = directory.into();
         Ok(Self {
+            required_record_path: directory.join(REQUIRED_RECORD_FILE),
             store: HeightStore::open_with_segment_bytes(directory, segment_bytes)?,
             recent: Mutex::default(),
             certified_height: watch::Sender::new(Height(0)),
@@ -76,15 +84,40 @@ impl ResultStore {
         &self.store
     }
 
-    /// Returns the heights up to `snapshot_height` whose records the opening has skipped as damaged. They were synced
-    /// before the snapshot, and execution resumes from it only if they are stored again.
-    pub fn list_skipped_heights(&self, snapshot_height: Height) -> Vec<RangeInclusive<Height>> {
-        if !self.store.has_skipped_damage() {
-            return Vec::new();
+    /// Makes the next starts resume below the corrupt record at `height`, until it is stored again.
+    pub fn require_record(&self, height: Height) -> Result<()> {
+        write_checksummed(&self.required_record_path, REQUIRED_RECORD_VERSION, &height)
+    }
+
+    /// The file is derived data: after a failed read, the node detects the halt again.
+    fn find_required_record(&self) -> Option<Height> {
+        let path = &self.required_record_path;
+        let height = read_checksummed(path, REQUIRED_RECORD_VERSION).ok()??;
+        if self.store.is_corrupt(height) {
+            return Some(height);
         }
-        let (heights, stored_height) = (self.store.get_heights(), self.get_stored_height());
-        let gaps = heights.iter_gaps(snapshot_height.min(heights.get_highest_height()));
-        gaps.filter(|gap| *gap.start() > stored_height).collect()
+        _ = remove_durably(path);
+        None
+    }
+
+    /// Returns the highest block after which execution may resume. It computes the later records again.
+    pub fn get_resumable_height(&self) -> Height {
+        let stored_height = self.get_stored_height();
+        (self.find_required_record()).map_or(stored_height, |height| stored_height.min(height - 1))
+    }
+
+    /// Returns the heights up to `snapshot_height` whose records the opening has skipped as damaged, and the required
+    /// one. They were synced before the snapshot, and execution resumes from it only if they are stored again.
+    pub fn list_skipped_heights(&self, snapshot_height: Height) -> Vec<RangeInclusive<Height>> {
+        let required_height =
+            (self.find_required_record()).filter(|&height| height <= snapshot_height);
+        let mut ranges = Vec::from_iter(required_height.map(|height| height..=height));
+        if self.store.has_skipped_damage() {
+            let (heights, stored_height) = (self.store.get_heights(), self.get_stored_height());
+            let gaps = heights.iter_gaps(snapshot_height.min(heights.get_highest_height()));
+            ranges.extend(gaps.filter(|gap| *gap.start() > stored_height));
+        }
+        ranges
     }
 
     /// Declares the blocks up to the snapshot at `height` certified.

@@ -6,6 +6,7 @@
 //! | `transfer-server` | Reads the chunks and the result records that peers ask for |
 
 mod backfill;
+mod halt;
 mod server;
 
 use std::{
@@ -310,6 +311,7 @@ impl TransferThread {
         let (store, mut corrupt_heights) = (results.get_height_store(), BTreeSet::new());
         let mut backfill = Backfill::resume_from_log(&context, results)?;
         let (mut timeout, mut next_poll_at) = (Duration::ZERO, Duration::ZERO);
+        let mut halt_detector = halt::HaltDetector::default();
         while !context.supervisor.is_stopping() {
             if let Some(event) = self.receive_event(timeout) {
                 self.records.handle_input(self.origin.elapsed(), &event);
@@ -322,6 +324,23 @@ impl TransferThread {
                     && open.advance_window()?
                 {
                     backfill = None;
+                }
+                // A replay needs the whole log.
+                let stall = (store.find_required_height())
+                    .filter(|_| needs_records && backfill.is_none())
+                    .map(|record_height| halt::Stall {
+                        record_height,
+                        certified_height: results.get_certified_height(),
+                    });
+                if halt_detector.update_stall(now, stall, context.log.get_assembled_height())
+                    && let Some(height) = stall.map(|stall| stall.record_height)
+                    && store.is_corrupt(height)
+                {
+                    results.require_record(height)?;
+                    anyhow::bail!(
+                        "execution needs the corrupt result record of height {height}, which no peer supplies; \
+                         the next start computes it again"
+                    );
                 }
                 let live_heights = needs_records.then(|| {
                     results.get_certified_height() + 1..=context.log.get_assembled_height()
