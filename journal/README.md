@@ -52,6 +52,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [The collapse with f validators down, and signatures before execution](signatures-before-execution.md)
 - [Fetching headers from peers of which half may lie](header-catch-up.md)
 - [Catching up under load](catch-up-under-load.md)
+- [The lanes on slow hosts](slow-hosts.md)
 - [State transfer without the index of ids](state-transfer.md)
 - [When a node without data gives up on a snapshot](snapshot-choice.md)
 

@@ -20,7 +20,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 28 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 51 |
-| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 63 |
+| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 65 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 37 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
 | [Other and unknown causes](#other-and-unknown-causes) | 16 |
@@ -772,6 +772,8 @@ See [the lease](../freshness-lease.md).
 - [An honest minority with slow links throttles the ledger](bug-slow-minority-throttles-ledger.md)
 - [With under 8 validators and f down, commits waited for a catch-up](bug-small-committee-waits-for-catch-up.md)
 - [After one outage, distant correct validators hold the starvation share at its minimum](bug-starvation-share-never-recovers.md)
+- [A validator that reads slowly fetches what waits in its own sockets, and never catches up](bug-slow-reader-fetches-its-own-backlog.md)
+- [On a slow disk, a catch-up makes a validator discard its pushes](bug-catch-up-displaces-pushes-on-slow-disk.md)
 - [An overloaded network keeps itself overloaded with state requests](bug-state-request-storm.md)
 - [A state transfer never ended if it had to wait for offers and snapshots were frequent](bug-state-transfer-stale-offers.md)
 - [Unauthenticated connections can delay a peer's connection](bug-strangers-delay-reconnection.md)

@@ -9,6 +9,8 @@ use vatrena_types::{PeerIndex, ValidatorIndex};
 /// While this many unordered bytes await a verdict, each peer may add only up to its reserve.
 const SHARED_PIPELINE_BYTES: usize = 64 << 20;
 const PEER_PIPELINE_BYTES: usize = 2 << 20;
+/// Ordered batches are requested until this many of their bytes await a verdict, whatever the unordered ones take.
+const ORDERED_RESERVE_BYTES: usize = 8 << 20;
 /// A delivery counts as at least this many bytes, which bounds their number.
 const MIN_DELIVERY_BYTES: usize = 16 << 10;
 /// A ban doubles with each repetition.
@@ -129,9 +131,11 @@ impl Intake {
         }
     }
 
-    /// Returns whether the verifiers and the disk keep up with the fetched, ordered batches.
+    /// Returns whether the verifiers and the disk have room for further fetched batches. Those must not
+    /// lengthen the queue until pushes are discarded, and pushes must not displace them entirely.
     pub fn has_ordered_room(&self) -> bool {
-        self.ordered_bytes < SHARED_PIPELINE_BYTES / 2
+        self.ordered_bytes < ORDERED_RESERVE_BYTES
+            || self.ordered_bytes + self.unordered_bytes < SHARED_PIPELINE_BYTES / 2
     }
 
     pub fn is_banned(&self, now: Duration, sender: Sender, lane: ValidatorIndex) -> bool {

@@ -101,6 +101,8 @@ pub enum Input<L> {
     Connected(PeerIndex),
     Disconnected(PeerIndex),
     RoundTrip(PeerIndex, Duration),
+    /// Messages that have reached this host within this time may still be unread. Initially 0.
+    ReadDelay(Duration),
     /// Initially the whole link rate.
     PacedRates(PacedRates),
     /// Initially unlimited.

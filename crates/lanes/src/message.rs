@@ -65,7 +65,9 @@ impl Ticket {
 }
 
 /// The first eight bytes of a batch's digest. It only guides the choice of a source.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct ShortId(u64);
 
 impl From<BatchId> for ShortId {

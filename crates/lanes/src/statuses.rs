@@ -4,7 +4,7 @@
 //! pays for nothing but the heartbeats.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{HashMap, VecDeque, hash_map::Entry},
     time::Duration,
 };
 
@@ -53,7 +53,8 @@ impl Peer {
 #[derive(Debug)]
 pub(crate) struct Statuses {
     peers: Vec<Peer>,
-    announcers: BTreeMap<ShortId, ValidatorSet>,
+    /// A node that fetches all lanes updates it twice for each batch and peer. Nothing iterates over it.
+    announcers: HashMap<ShortId, ValidatorSet>,
     /// For each lane, the start and the end of this node's subscription to its announcements.
     subscriptions: Vec<(Duration, Duration)>,
 }
@@ -62,7 +63,7 @@ impl Statuses {
     pub fn new(peer_count: usize, lane_count: usize) -> Self {
         Self {
             peers: vec![Peer::default(); peer_count],
-            announcers: BTreeMap::new(),
+            announcers: HashMap::new(),
             subscriptions: vec![Default::default(); lane_count],
         }
     }
@@ -102,10 +103,11 @@ impl Statuses {
             }
             let excess_count = peer.received_ids.len().saturating_sub(MAX_ANNOUNCEMENTS);
             for id in peer.received_ids.drain(..excess_count) {
-                let announcers = self.announcers.entry(id).or_default();
-                announcers.remove(validator);
-                if announcers.is_empty() {
-                    self.announcers.remove(&id);
+                if let Entry::Occupied(mut announcers) = self.announcers.entry(id) {
+                    announcers.get_mut().remove(validator);
+                    if announcers.get().is_empty() {
+                        announcers.remove();
+                    }
                 }
             }
         }

@@ -56,13 +56,16 @@ pub(crate) enum FetchLimit {
     CatchUp,
     /// Fetched batches wait for the verifiers or the disk.
     Verification,
+    /// Received messages wait for the thread that reads them.
+    Reading,
 }
 
 impl FetchLimit {
-    const ALL: [(Self, &'static str); 3] = [
+    const ALL: [(Self, &'static str); 4] = [
         (Self::Ingress, "ingress"),
         (Self::CatchUp, "catch_up"),
         (Self::Verification, "verification"),
+        (Self::Reading, "reading"),
     ];
 }
 

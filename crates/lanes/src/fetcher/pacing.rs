@@ -8,10 +8,16 @@ use std::time::Duration;
 use vatrena_flow::{RateLimit, RateLimiter, RateMeter, get_min_answer_bytes};
 use vatrena_types::ValidatorIndex;
 
-use crate::{PacedRates, budget::LEDGER_AVERAGING_TIME, traffic::FetchLimit};
+use crate::{
+    PacedRates,
+    budget::{LEDGER_AVERAGING_TIME, MAX_QUEUE_TIME},
+    traffic::FetchLimit,
+};
 
 /// The share of the ingress rate that fetching gets whatever the live rate.
 const MIN_FETCH_SHARE: f64 = 0.1;
+/// The same while the node reads more slowly than it receives. Further answers would only wait in its sockets.
+const SATURATED_FETCH_SHARE: f64 = 0.025;
 /// A validator that is behind receives up to this multiple of the ledger's rate at live priority.
 const LIVE_LEDGER_FACTOR: f64 = 2.0;
 const PEAK_DECAY_TIME: Duration = Duration::from_secs(30);
@@ -35,6 +41,8 @@ pub(crate) struct Pacer {
     pub rates: PacedRates,
     /// What a requested batch counts at least, as it does at its source.
     pub min_batch_bytes: u64,
+    /// Whether the node's input waits to be read.
+    is_saturated: bool,
     live_rate: RateMeter,
     /// Estimated from the finalized headers, so it does not fall when pushes are lost.
     ordered_rate: RateMeter,
@@ -55,6 +63,7 @@ impl Pacer {
         Self {
             rates: PacedRates::from_link_rate(ingress_bytes_per_second),
             min_batch_bytes: get_min_answer_bytes(ingress_bytes_per_second) as u64,
+            is_saturated: false,
             live_rate: RateMeter::default(),
             ordered_rate: RateMeter::new(LEDGER_AVERAGING_TIME),
             peak_ordered_rate: RateMeter::new(PEAK_DECAY_TIME),
@@ -101,8 +110,12 @@ impl Pacer {
     }
 
     /// Adapts the limits to the live rate.
-    pub fn update_limits(&mut self, now: Duration) {
-        let (spare_rate, live_rate) = (self.get_spare_rate(now), self.live_rate.get_rate(now));
+    pub fn update_limits(&mut self, now: Duration, read_delay: Duration) {
+        let (mut spare_rate, live_rate) = (self.get_spare_rate(now), self.live_rate.get_rate(now));
+        self.is_saturated = read_delay > MAX_QUEUE_TIME;
+        if self.is_saturated {
+            spare_rate = SATURATED_FETCH_SHARE * self.rates.ingress;
+        }
         let ledger_rate = self.peak_ordered_rate.get_rate(now).max(live_rate);
         for (limiter, rate) in [
             (&mut self.limiter, spare_rate),
@@ -120,7 +133,10 @@ impl Pacer {
     /// Returns the first of `paces` at which a request may be sent.
     pub fn select_pace(&self, now: Duration, paces: &[Pace]) -> Result<Pace, FetchLimit> {
         if !self.limiter.has_tokens(now) {
-            return Err(FetchLimit::Ingress);
+            return Err(match self.is_saturated {
+                true => FetchLimit::Reading,
+                false => FetchLimit::Ingress,
+            });
         }
         let has_tokens = |pace: &Pace| match pace {
             Pace::Urgent => true,

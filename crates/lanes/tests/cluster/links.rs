@@ -70,6 +70,11 @@ impl Links {
         self.links[sender][receiver].delay
     }
 
+    /// Includes the mean jitter.
+    pub fn get_round_trip(&self, node: usize, peer: usize) -> Duration {
+        2 * self.get_delay(node, peer) + TICK * self.jitter_ms as u32
+    }
+
     pub fn get_queued_bytes(&self, sender: usize, receiver: usize) -> usize {
         self.links[sender][receiver].queued_bytes
     }

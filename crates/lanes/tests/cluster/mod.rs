@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test crate uses a part")]
 
+pub mod hosts;
 pub mod links;
 pub mod load;
 
@@ -18,7 +19,10 @@ use vatrena_types::{
     testing::{TestNetwork, extend_block},
 };
 
-use self::links::Links;
+use self::{
+    hosts::{SlowDisk, SlowReader},
+    links::Links,
+};
 
 pub const LINK_DELAY: Duration = Duration::from_millis(20);
 const TICK: Duration = Duration::from_millis(1);
@@ -58,10 +62,16 @@ pub struct Cluster {
     pub read_delay: Duration,
     /// For each of these validators, for how long of every [`STALL_PERIOD_MS`] it does not run.
     pub stall_times_ms: BTreeMap<usize, u128>,
+    /// The validators that read their sockets more slowly than their links deliver.
+    pub slow_readers: BTreeMap<usize, SlowReader>,
+    /// The validators on which a received batch is not stored at once.
+    pub slow_disks: BTreeMap<usize, SlowDisk>,
     /// The batches that have an invalid transaction.
     pub invalid_batches: BTreeSet<BatchId>,
     /// The addresses of the batches whose bodies are padding, which pass verification unread.
     padded_batches: BTreeSet<usize>,
+    /// Whether every other batch passes verification unread too.
+    pub skips_verification: bool,
     false_height: Option<Height>,
     link_bytes_per_second: f64,
     payment: Transaction,
@@ -88,7 +98,10 @@ impl Cluster {
             muted_count: 0,
             read_delay: Duration::ZERO,
             stall_times_ms: BTreeMap::new(),
+            slow_readers: BTreeMap::new(),
+            slow_disks: BTreeMap::new(),
             header_requesters: 0..0,
+            skips_verification: false,
             false_height: None,
             invalid_batches: BTreeSet::new(),
             padded_batches: BTreeSet::new(),
@@ -130,10 +143,7 @@ impl Cluster {
             self.deliver_input(node, Input::Connected(PeerIndex(peer)));
             self.deliver_input(
                 node,
-                Input::RoundTrip(
-                    PeerIndex(peer),
-                    2 * self.links.get_delay(node, peer) + TICK * self.links.jitter_ms as u32,
-                ),
+                Input::RoundTrip(PeerIndex(peer), self.links.get_round_trip(node, peer)),
             );
         }
     }
@@ -259,7 +269,7 @@ impl Cluster {
         for _ in 0..duration_ms {
             for (index, input) in self.in_flight.remove(&self.now).unwrap_or_default() {
                 match self.get_stall_time(index) {
-                    Duration::ZERO => self.deliver_input(index, input),
+                    Duration::ZERO => self.receive_input(index, input),
                     time => {
                         (self.in_flight.entry(self.now + time).or_default()).push((index, input))
                     }
@@ -280,6 +290,15 @@ impl Cluster {
             if self.now.as_millis().is_multiple_of(200) {
                 self.send_false_heights();
             }
+        }
+    }
+
+    fn receive_input(&mut self, index: usize, input: Input<usize>) {
+        match (self.slow_readers.get_mut(&index), input) {
+            (Some(reader), Input::Message(peer, message)) => {
+                reader.push_message(self.now, peer, message)
+            }
+            (_, input) => self.deliver_input(index, input),
         }
     }
 
@@ -309,6 +328,12 @@ impl Cluster {
     }
 
     fn step_node(&mut self, index: usize) {
+        let get_round_trip = |peer: PeerIndex| self.links.get_round_trip(index, peer.into());
+        let inputs = (self.slow_readers.get_mut(&index))
+            .map(|reader| reader.read_inputs(self.now, get_round_trip));
+        for input in inputs.into_iter().flatten() {
+            self.deliver_input(index, input);
+        }
         self.answer_header_requests(index);
         while let Some(header) = self.nodes[index]
             .machine
@@ -342,7 +367,8 @@ impl Cluster {
                 self.deliver_input(index, Input::Invalid(id))
             }
             Action::Verify { id, bytes, .. }
-                if self.padded_batches.contains(&bytes.as_ptr().addr()) =>
+                if self.skips_verification
+                    || self.padded_batches.contains(&bytes.as_ptr().addr()) =>
             {
                 self.store_batch(index, id, bytes)
             }
@@ -397,8 +423,14 @@ impl Cluster {
     }
 
     pub fn store_batch(&mut self, index: usize, id: BatchId, bytes: Bytes) {
+        let synced_at =
+            (self.slow_disks.get_mut(&index)).map(|disk| disk.write_bytes(self.now, bytes.len()));
         self.nodes[index].disk.push(bytes);
-        self.deliver_input(index, Input::Stored(id, self.nodes[index].disk.len() - 1));
+        let input = Input::Stored(id, self.nodes[index].disk.len() - 1);
+        match synced_at {
+            None => self.deliver_input(index, input),
+            Some(time) => self.in_flight.entry(time).or_default().push((index, input)),
+        }
     }
 
     /// Returns the bytes that a validator has as ordered at a position.

@@ -29,6 +29,7 @@ use super::{
     BulkContext, BulkQueues, BulkWatches,
     pipeline::Pipeline,
     quarantine::list_quarantined,
+    read_delay::ReadDelayMeter,
     writer::{IndexedBlock, WriteJob},
 };
 use crate::{chain::StoredHeaders, fork::record_fork, status::BulkLinkStatus};
@@ -163,9 +164,12 @@ struct Driver {
 impl Driver {
     fn run_loop(mut self) -> Result<()> {
         let (mut events, mut inputs) = (Vec::new(), Vec::new());
+        let mut read_meter = ReadDelayMeter::default();
         self.apply_shares(Duration::ZERO, BulkShares::default());
         while !self.context.is_stopping() {
             let now = self.started_at.elapsed();
+            let read_delay = read_meter.measure_delay(now, &mut self.mesh, &events);
+            self.plane.handle_input(now, Input::ReadDelay(read_delay));
             for event in events.drain(..) {
                 self.handle_event(now, event);
                 self.perform_change_actions(now)?;

@@ -6,6 +6,7 @@
 mod driver;
 mod pipeline;
 mod quarantine;
+mod read_delay;
 mod repair;
 mod verifier;
 mod writer;

@@ -231,7 +231,7 @@ fn list_tables(report: &StatusReport) -> Vec<Vec<Row<'_>>> {
             ("batch_bytes", "Bytes of batches. Sent: direct as the owner, relayed, served on request from the peer's credit, served_spare from spare capacity; shed is not relayed for lack of capacity. Received: pushed and fetched as the first copy, duplicate, discarded. Estimated requests: declined, timed_out, hedged", Value::Counter(size_bytes)),
         ])).collect(),
         report.fetch_waits_ms.iter().map(|(limit, &time_ms)| (label("limit", limit), vec![
-            ("fetch_wait_milliseconds", "How long due requests for ordered batches have waited: for what live batches leave of the ingress rate, for the catch_up rate, or for verification and the disk. A node that lags without waiting waits for its sources", Value::Counter(time_ms)),
+            ("fetch_wait_milliseconds", "How long due requests for ordered batches have waited: for what live batches leave of the ingress rate, for the catch_up rate, for verification and the disk, or for the reading of earlier input. A node that lags without waiting waits for its sources", Value::Counter(time_ms)),
         ])).collect(),
         api.refusal_counts.iter().map(|(cause, &count)| (label("cause", cause), vec![
             ("api_refusals", "Refused submissions", Value::Counter(count)),

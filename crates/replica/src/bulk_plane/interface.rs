@@ -33,6 +33,8 @@ pub enum Input<L> {
     /// The client API has sealed the next batch of the own lane.
     OwnBatch(Arc<Batch>),
     RoundTrip(PeerIndex, Duration),
+    /// See [`vatrena_lanes::Input::ReadDelay`].
+    ReadDelay(Duration),
     PacedRates(PacedRates),
     DiskSpace(vatrena_lanes::DiskSpace),
     /// See [`vatrena_lanes::Input::DiskFull`].

@@ -119,6 +119,7 @@ impl<L: Copy> BulkPlane<L> {
                 Some(input)
             }
             Input::RoundTrip(peer, round_trip) => Some(lanes::Input::RoundTrip(peer, round_trip)),
+            Input::ReadDelay(delay) => Some(lanes::Input::ReadDelay(delay)),
             Input::PacedRates(rates) => Some(lanes::Input::PacedRates(rates)),
             Input::DiskSpace(space) => Some(lanes::Input::DiskSpace(space)),
             Input::DiskFull(is_full) => Some(lanes::Input::DiskFull(is_full)),
