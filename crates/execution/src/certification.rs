@@ -12,9 +12,9 @@ use vatrena_replica::{
     Membership,
     certification::{
         Action, Certifier, CertifierError, Config, Input, LogProgress, OrderedLog, RecordStore,
-        Request, ResultServer,
+        Request, ResultServer, validity::ValidityMessage,
     },
-    routing::{BulkInput, ChainInput, HeapSize},
+    routing::{BulkInput, ChainInput, ExecutionInput, HeapSize},
 };
 use vatrena_runtime::{
     QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, stages::Stage,
@@ -22,7 +22,9 @@ use vatrena_runtime::{
 use vatrena_storage::{Deferral, FinalizedLog, ResultStore, StorageError, spawn_log_server};
 use vatrena_types::{Batch, BlockHeader, Height, PeerIndex, ValidatorIndex};
 
-use crate::{ExecutionContext, ExecutionQueues, Shared, state::StateInput};
+use crate::{
+    ExecutionContext, ExecutionQueues, Shared, signatures::SignatureChecker, state::StateInput,
+};
 
 /// Bounds one pass, so that a flood of messages cannot delay the node's own results.
 const MAX_INPUTS_PER_PASS: usize = 1024;
@@ -75,6 +77,7 @@ struct CertifierThread {
     local_inputs: QueueReceiver<Input>,
     state_hasher: QueueSender<StateInput>,
     server: QueueSender<(PeerIndex, Request)>,
+    checker: Arc<SignatureChecker>,
 }
 
 pub fn start_threads(
@@ -83,6 +86,7 @@ pub fn start_threads(
     queues: ExecutionQueues,
     local_inputs: QueueReceiver<Input>,
     state_hasher: QueueSender<StateInput>,
+    checker: Arc<SignatureChecker>,
 ) -> Result<()> {
     let mut membership = context.membership.clone();
     let config = Config::from(&*membership.take_value());
@@ -114,6 +118,7 @@ pub fn start_threads(
         local_inputs,
         state_hasher,
         server: request_sender,
+        checker,
     };
     context.spawn_responsive_thread("certifier", move |context| {
         let result = thread.run_loop(context);
@@ -162,7 +167,13 @@ impl CertifierThread {
                 result.map_err(CertifierError::<StorageError>::from)?;
             }
             for input in inputs.drain(..) {
-                self.certifier.handle_input(now, input, &store)?;
+                if let Input::Peer(ExecutionInput::Signatures(sender, bytes)) = &input
+                    && let Some(message) = ValidityMessage::decode(bytes)
+                {
+                    self.checker.add_message(*sender, message);
+                } else {
+                    self.certifier.handle_input(now, input, &store)?;
+                }
             }
             let progress = LogProgress {
                 assembled_height: context.log.get_assembled_height(),
@@ -173,10 +184,13 @@ impl CertifierThread {
                 self.perform_action(context, action)?;
             }
 
+            let deferral_timeout = self.checker.release_jobs();
+
             let timeout = self
                 .certifier
                 .get_next_deadline(now)
-                .saturating_sub(origin.elapsed());
+                .saturating_sub(origin.elapsed())
+                .min(deferral_timeout);
             if peer_input_count == MAX_INPUTS_PER_PASS {
                 continue;
             } else if peer_input_count > 0 && !self.certifier.has_uncertified_block() {

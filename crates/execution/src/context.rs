@@ -46,6 +46,7 @@ pub struct ExecutionMetrics {
     pub executed_height: GaugeWriter,
     pub executed_timestamp_ms: GaugeWriter,
     pub executed_transaction_count: GaugeWriter,
+    pub skipped_signature_count: GaugeWriter,
     pub certified_height: GaugeWriter,
     pub snapshot_height: GaugeWriter,
     pub index: Arc<Mutex<IndexReport>>,

@@ -39,6 +39,7 @@ mod snapshot;
 mod state;
 #[cfg(test)]
 mod tests;
+mod validity;
 mod verified_blocks;
 mod volume;
 
@@ -73,8 +74,8 @@ pub use self::{
     settlements::{LookupError, Settlements},
 };
 use self::{
-    executor::Backlog, snapshot::SnapshotVersions, state::CertifiedState,
-    verified_blocks::VerifiedBlocks,
+    executor::Backlog, signatures::SignatureChecker, snapshot::SnapshotVersions,
+    state::CertifiedState, validity::Validity, verified_blocks::VerifiedBlocks,
 };
 
 /// The backlog bounds the items of the queues that follow the executor, and accounts for their heap
@@ -243,7 +244,9 @@ fn start_with_increments(
         assertions.receiver,
         queues.bulk.clone(),
     )?;
-    let chunks = reader::start_thread(context, &shared, height + 1)?;
+    let validity = Validity::new(context, &shared, queues.control.clone());
+    let checker = Arc::new(SignatureChecker::start_threads(context, validity)?);
+    let chunks = reader::start_thread(context, &shared, checker.clone(), height + 1)?;
     let snapshots = snapshot::start_thread(context, &shared, snapshot, transaction_count)?;
     let increments = increments::start_thread(context, &shared, increment_interval_transactions)?;
     indexer::start_threads(context, &shared)?;
@@ -262,6 +265,7 @@ fn start_with_increments(
         queues,
         certifier_receiver,
         state_sender.clone(),
+        checker,
     )?;
     executor::start_thread(
         context,

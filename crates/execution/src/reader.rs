@@ -5,11 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use crossbeam_channel::{Receiver, Sender};
+use vatrena_replica::certification::validity::LARGE_BLOCK_TRANSACTION_COUNT;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::{LogError, sequence_index::IdSearch};
-use vatrena_types::{Batch, BlockHeader, Height, Outcome, Transaction};
+use vatrena_types::{Batch, BatchId, BlockHeader, Height, Outcome, Transaction};
 
 use crate::{
     ExecutionContext, Shared,
@@ -53,12 +54,13 @@ pub enum IdCheck {
 pub fn start_thread(
     context: &Arc<ExecutionContext>,
     shared: &Arc<Shared>,
+    checker: Arc<SignatureChecker>,
     first_height: Height,
 ) -> Result<Receiver<Chunk>> {
     let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_CHUNKS);
     let workers = Workers {
         searches: start_search_threads(context, shared)?,
-        checker: SignatureChecker::start_threads(context)?,
+        checker,
         prefetcher: Prefetcher::start_threads(context)?,
     };
     let shared = shared.clone();
@@ -79,7 +81,7 @@ pub fn start_thread(
 
 struct Workers {
     searches: Sender<SearchRequest>,
-    checker: SignatureChecker,
+    checker: Arc<SignatureChecker>,
     prefetcher: Prefetcher,
 }
 
@@ -126,8 +128,9 @@ fn send_block(
     };
     let claims = BlockClaims::from_header(&context.get_genesis(), &header);
     let is_verified = shared.verified_blocks.is_block_valid(height);
+    let mut is_first_chunk = true;
     let (mut outcomes, mut sent_count) = (None, 0);
-    let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block| -> Result<bool> {
+    let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block: bool| -> Result<bool> {
         let transactions = || batches.iter().flat_map(|batch| batch.get_transactions());
         let ordinals = sent_count..sent_count + transactions().count();
         sent_count = ordinals.end;
@@ -149,9 +152,17 @@ fn send_block(
                 IdCheck::Search(reply)
             }
         });
+        if std::mem::take(&mut is_first_chunk) && !is_verified {
+            let is_large = !ends_block || sent_count >= LARGE_BLOCK_TRANSACTION_COUNT;
+            workers.checker.begin_block(&header, is_large);
+        }
+        let signature_checks = workers.checker.start_checks(height, &batches, is_verified);
+        if ends_block {
+            workers.checker.end_block(height);
+        }
         let chunk = Chunk {
             block: header.clone(),
-            signature_checks: workers.checker.start_checks(&batches, is_verified),
+            signature_checks,
             batches,
             id_check,
             ends_block,
@@ -163,6 +174,7 @@ fn send_block(
     let needs_prefetch = context.log.get_assembled_height() >= height + PREFETCH_BLOCK_COUNT
         && !(header.iter_batches()).all(|position| context.log.is_cached(position));
     let mut prefetched = needs_prefetch.then(|| workers.prefetcher.iter_batches(&header));
+    let mut previous_id = None;
     for (lane, lane_height) in header.iter_batches() {
         let read_batch = || match context.log.read_required_batch(lane, lane_height) {
             Err(LogError::Unavailable { .. }) => Ok(None),
@@ -175,6 +187,7 @@ fn send_block(
         let Some(batch) = batch else {
             return Ok(false);
         };
+        check_batch_order(&header, previous_id.replace(batch.get_id()), &batch)?;
         size_bytes += batch.get_bytes().len();
         batches.push(batch);
         if size_bytes >= CHUNK_BYTES {
@@ -187,6 +200,27 @@ fn send_block(
     let is_sent = send_chunk(batches, true)?;
     context.log.release_executed(&header, Instant::now());
     Ok(is_sent)
+}
+
+/// The log finds a batch by its position, but a validity statement names the block's hash. So each batch must
+/// follow the one that was read before it in its lane, and the last one must be the tip that `block` orders.
+fn check_batch_order(
+    block: &BlockHeader,
+    previous_id: Option<BatchId>,
+    batch: &Batch,
+) -> Result<()> {
+    let id = batch.get_id();
+    let entry = block.get_lane_entry(id.lane);
+    ensure!(
+        previous_id.is_none_or(
+            |previous| previous.lane != id.lane || previous.digest == batch.get_header().parent
+        ) && (id.height < entry.height || id.digest == entry.tip),
+        "the stored batches of lane {} up to height {} are not those that block {} orders",
+        id.lane,
+        id.height,
+        block.height
+    );
+    Ok(())
 }
 
 /// Returns the certified outcomes of the block, if its record is stored. While the index has a gap below

@@ -1,4 +1,4 @@
-//! The blocks whose signatures this node has verified itself, so that a replay does not verify them again.
+//! The blocks whose signatures this node has found [valid](crate::validity), so that a replay does not verify them.
 //!
 //! A stored result is no such proof, since the node may have fetched it from a peer. The file is derived data:
 //! without it, or if the log lacks its last block, a replay verifies everything.
@@ -114,7 +114,7 @@ impl VerifiedBlocks {
 }
 
 /// The hash covers the signatures of all transactions up to that block.
-fn find_block_hash(log: &FinalizedLog, height: Height) -> Option<Digest> {
+pub fn find_block_hash(log: &FinalizedLog, height: Height) -> Option<Digest> {
     Some(log.get_header(height).ok()??.get_hash())
 }
 

@@ -133,6 +133,8 @@ pub struct Status {
     pub executed_timestamp_ms: Gauge,
     /// Counted since the process started.
     pub executed_transaction_count: Gauge,
+    /// The transactions whose signatures were taken from the statements of other validators, since the process started.
+    pub skipped_signature_count: Gauge,
     /// The height up to which every block's results have a certificate.
     pub certified_height: Gauge,
     /// The height after which execution would resume on a restart.

@@ -258,6 +258,7 @@ pub(crate) fn start_subsystems(
             executed_height: status.executed_height.create_writer(),
             executed_timestamp_ms: status.executed_timestamp_ms.create_writer(),
             executed_transaction_count: status.executed_transaction_count.create_writer(),
+            skipped_signature_count: status.skipped_signature_count.create_writer(),
             certified_height: status.certified_height.create_writer(),
             snapshot_height: status.snapshot_height.create_writer(),
             index: status.index.clone(),

@@ -40,6 +40,7 @@ pub struct TestNode {
     pub settlements: Settlements,
     pub executed_height: Gauge,
     pub executed_transaction_count: Gauge,
+    pub skipped_signature_count: Gauge,
     pub snapshot_height: Gauge,
     /// 0 until the test sets it, as in a node that has finalized no block since its start.
     pub finalized_height: WatchWriter<FinalizedHeight>,
@@ -249,6 +250,7 @@ impl Cluster {
             let supervisor = Supervisor::default();
             let [executed_height, executed_transaction_count, snapshot_height] =
                 [(); 3].map(|()| Gauge::default());
+            let skipped_signature_count = Gauge::default();
             let (finalized_height, finalized_height_reader) = create_watch();
             let (is_finality_restored, restoration_reader) = create_watch();
             let context = ExecutionContext {
@@ -274,6 +276,7 @@ impl Cluster {
                 metrics: ExecutionMetrics {
                     executed_height: executed_height.create_writer(),
                     executed_transaction_count: executed_transaction_count.create_writer(),
+                    skipped_signature_count: skipped_signature_count.create_writer(),
                     snapshot_height: snapshot_height.create_writer(),
                     ..ExecutionMetrics::default()
                 },
@@ -308,6 +311,7 @@ impl Cluster {
                 supervisor,
                 executed_height,
                 executed_transaction_count,
+                skipped_signature_count,
                 snapshot_height,
                 finalized_height,
                 is_finality_restored,

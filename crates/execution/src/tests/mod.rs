@@ -9,6 +9,7 @@ mod id_reference;
 mod increments;
 mod payment_ids;
 mod retention;
+mod validity;
 
 use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 

@@ -292,6 +292,7 @@ impl StatusCollector {
             finalized: get_position(&status.finalized_height, &status.finalized_timestamp_ms),
             assembled: get_position(&status.assembled_height, &status.assembled_timestamp_ms),
             executed: get_position(&status.executed_height, &status.executed_timestamp_ms),
+            skipped_signature_count: status.skipped_signature_count.get(),
             certified_height: Height(status.certified_height.get()),
             snapshot_height: Height(status.snapshot_height.get()),
             has_lost_records: status.has_lost_records.load(Ordering::Relaxed),

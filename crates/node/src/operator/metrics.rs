@@ -103,6 +103,7 @@ fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
         ("api_submissions", "Transactions that clients submitted", Value::Counter(report.api.submitted_count)),
         ("api_replays", "Submissions answered from the log", Value::Counter(report.api.replay_count)),
         ("transactions", "Ordered transactions stored", Value::Counter(report.assembled_transaction_count)),
+        ("skipped_signatures", "Transactions whose signatures this validator took from the statements of others", Value::Counter(report.skipped_signature_count)),
         ("log_bytes", "Ordered bytes stored", Value::Counter(report.assembled_bytes)),
         ("bulk_sent_bytes", "Bytes sent on the bulk plane", Value::Counter(report.bulk_bytes_sent)),
         ("bulk_received_bytes", "Bytes received on the bulk plane", Value::Counter(report.bulk_bytes_received)),

@@ -67,6 +67,9 @@ pub struct StatusReport {
     /// The newest block up to which every body is stored, except those of `missing_heights`.
     pub assembled: LogPosition,
     pub executed: LogPosition,
+    /// The transactions whose signatures this process has taken from the statements of other validators.
+    #[serde(default)]
+    pub skipped_signature_count: u64,
     /// The height up to which the results of every block have a certificate.
     pub certified_height: Height,
     /// The height after which execution would resume on a restart.

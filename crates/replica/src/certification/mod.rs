@@ -12,6 +12,7 @@ mod server;
 mod subscription;
 #[cfg(test)]
 mod tests;
+pub mod validity;
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,0 +1,72 @@
+# Sharing the checks of signatures
+
+## Problem
+
+Every node verified every payment's signature: 1.04 of a validator's 3.3 cores on 64 hosts, and 2.2 to 2.4 in a backlog.
+[A survivor with a steal of 50%](hosts-at-0.7.0.md) was 7 s behind when 31 others crashed, and stopped settlement for 10 s. Most of that work was in blocks that 33 others had verified.
+
+## Rules
+
+A block is **valid** here if the signature of each of its transactions is. That depends on the block's hash alone: the hash covers each transaction's key, id and signature,
+the id covers the signed body, and ZIP-215 has no state. Whether that key is the payer's current one is a rule of the ledger, which every node still executes.
+
+- **V1 Know.** A validator's process *knows* a block of its log to be valid once it has itself verified all of its signatures, at its ingress or before execution, or by V3. Nothing on disk adds to that knowledge.
+  The log finds batches by position, so the reader checks that they form the hash chains that the block's tips end, and stops the node otherwise.
+- **V2 State.** It signs and broadcasts a **validity statement** `{first_height, last_height, last_hash, excluded_heights}`, with its voting key and for its current epoch: it knows every ancestor of
+  `last_hash` from `first_height` on, that block included, to be valid, except at the excluded heights. Those are the blocks with a forgery and those still in progress, at most 64; beyond that `first_height` rises.
+  It does so after verifying a large block, and twice a second. A later statement repeats the earlier ones, so a lost one costs little, and a node that restarts learns about all the blocks that it has missed.
+- **V3 Rely.** A validator may skip the signatures of the block at height h once it has statements of q other voters of its current epoch, each of which is signed for that epoch, includes h, and has the `last_hash`
+  that its own log has at `last_height`. That log must have every header from h to there. It discards all statements when it enters an epoch.
+- **V4 Otherwise verify.** Nobody states that a block with a forgery is valid, so every correct node verifies it and finds the forgeries itself, as before. No execution is ever undone.
+
+Followers and `audit` verify every signature, as before. Approvals by a second key and the certificates of originals are also still verified by every node.
+
+### Who verifies
+
+These rules affect only time and CPU. Any choice here is safe, because a block is executed only after V3 or V4.
+
+- **A1.** Each block has an order of the voters, which rotates with its height. A validator **defers** a block of at least 2,048 transactions if q + n / 16 *timely* peers precede it in that order.
+  A peer is timely if its last statement reaches to within 250 ms of the block's timestamp. With 31 down, nobody defers.
+- **A2.** If V3 does not hold 200 ms after the validator began to read a deferred block, and the executor needs it, the validator verifies all deferred blocks. The timely peers that preceded it and have no statement that V3 could use are not timely for 5 s.
+- **A3.** A validator verifies a block that it has not deferred even if V3 holds, unless two later blocks are final. So a slow one skips as much as it needs to keep up.
+
+## Proof
+
+Assume H1 and H2 of [epochs.md](../docs/epochs.md#proofs). Only their bound on *Byzantine* validators is used. A validator that is down, late, restarted or on an old disk signs only true statements. No step needs Δ or a clock.
+
+**Lemma A. When a validator that is not Byzantine applies V3 in epoch e, one of the q signers is not Byzantine.** Until epoch e + 1 has finalized a block, H1 allows f < q Byzantine voters of e.
+Afterwards H2 allows fewer than q open keys of e, and a key with a Byzantine holder is open.
+A holder that is not Byzantine now has never been with that key. The signature covers the chain id and the epoch, so neither a transport key nor a key of another epoch can produce it. ∎
+
+**Lemma B. Every block that such a process knows to be valid is valid.** Otherwise take the first moment at which one comes to know a block B that is not. It has not verified B, so it applied V3.
+By Lemma A a signer that is not Byzantine had stated B's height h, with a `last_hash` that is also in this log. Each log is one hash chain from h to there, so the signer's block at h is B.
+By V2 it knew B to be valid before it signed, which is before that first moment. That is a contradiction. ∎
+
+So reliance is never circular, although statements may rest on other statements, also across epochs. A recovery or a fork changes nothing: a statement about an abandoned chain stays true, and matches no hash of another.
+
+**Theorem. A node that is not Byzantine executes each block exactly as if it had verified every signature.** It skips only blocks that it knows to be valid, or that `verified-blocks` lists.
+That file now lists the blocks that an earlier process of this node had known to be valid, up to a hash of its log. By Lemma B neither has an invalid signature. ∎
+
+So every outcome, receipt, state and stored log is unchanged, and with them P1 to P3, P6 and P7. The lane of a forgery is still banned by every correct validator (V4).
+
+- **P5.** A node still verifies the hashes and certificates of all that it fetches. It *can* verify all of the log, with `audit`. It takes the validity of signatures from q signed statements, as a state transfer does the accounts.
+- **P9.** No wait depends on a peer. A deferred block is verified at the latest when the executor needs it and 200 ms have passed since it was read. Waits overlap, since the reader is up to 32 chunks ahead and each deadline counts from the reading.
+  So the bound on settlement grows by 200 ms and the time to verify the deferred chunks. Commits never wait for execution, so P4 and P11 are unaffected.
+- **P12.** A statement has at most 700 bytes, and at most 100 are sent a second. They use the channel of the result signatures, which gives way to consensus.
+- **Memory and CPU.** A node keeps 4 statements per voter. It verifies their signatures only when q of them claim a block that it needs, and ignores the sender of a bad one for the rest of the epoch.
+- **Release 0.6.0** drops the message as one of an unknown format, sends none, and verifies everything. So no version is needed.
+
+## Outside the fault model
+
+| | Before | Now |
+|---|---|---|
+| Any number down, late or forked, and fewer than q Byzantine | No correct node pays a forgery | The same |
+| A quorum is Byzantine | It can forge any receipt. No correct node pays a forgery | It can also make a correct validator that defers or lags pay a forgery. `verified-blocks` then lists that block, so a replay repeats that |
+| Who notices a certified forgery | Every correct node stops, and `audit` fails | Every follower stops, and so does every correct validator that verified the block: by A3 those that were current and did not defer it. `audit` fails |
+
+**Why q, and not f + 1.** The proof also holds for f + 1, which for an even n is q - 1. The slowest of exactly 33 survivors could then go on skipping. But 32 Byzantine validators of 64, or 2 of 4, could get a correct one's signature on a forgery, and so a certificate.
+With q that takes as many as before. The survivor's backlog from before the crash is covered either way, since it keeps the last statements of those that crashed.
+
+A model that had not written the proof checked it, and found no counterexample. It found two faults in the code: a statement with a future height escaped the penalty of A2, and the reader did not compare the batches with the block.
+
+Verifying the skipped signatures later, on idle cores, was rejected. The receipt has been issued by then, so it adds only detection, which A3, the followers and `audit` already give. It would return all of the saved CPU time.
