@@ -19,8 +19,15 @@ const MAX_CLIENTS_PER_PROCESS: usize = 9_000;
 /// A client that shares nothing opens its own connection to each validator that it hedges to.
 const MAX_UNSHARED_CLIENTS_PER_PROCESS: usize = 1_000;
 
-/// Payments and lookups per second. Keeps each load process's dispatcher thread and statistics lock lightly loaded.
+/// Payments and lookups per second. Keeps each load process's threads and statistics lock lightly loaded.
 const MAX_RATE_PER_PROCESS: f64 = 26_000.0;
+
+/// Returns the peak of the payments and lookups per second.
+fn compute_peak_load(workload: &Workload) -> f64 {
+    // An instant payment has an answer, and five feed entries that cost as much again.
+    let payment_cost = workload.traffic.instant.map_or(1.0, |_| 3.0);
+    payment_cost * workload.get_peak_rate() + workload.traffic.lookups_per_second
+}
 
 /// A line of the host list.
 #[derive(Clone, Debug, PartialEq)]
@@ -98,10 +105,7 @@ impl Plan {
             "{load_host_count} hosts have role load or both; expected 1 to {}",
             workload.clients
         );
-        // An instant payment has an answer, and five feed entries that cost as much again.
-        let payment_cost = workload.traffic.instant.map_or(1.0, |_| 3.0);
-        let peak_rate =
-            payment_cost * workload.get_peak_rate() + workload.traffic.lookups_per_second;
+        let peak_rate = compute_peak_load(&workload);
         let max_client_count = match workload.share_certificates {
             true => MAX_CLIENTS_PER_PROCESS,
             false => MAX_UNSHARED_CLIENTS_PER_PROCESS,
@@ -131,6 +135,11 @@ impl Plan {
             load_process_count,
             reader_process_count,
         })
+    }
+
+    /// Returns one load process's share of the peak of the payments and lookups per second.
+    pub fn get_process_rate(&self) -> f64 {
+        compute_peak_load(&self.workload) / self.load_process_count as f64
     }
 
     pub fn find_host(&self, name: &str) -> Result<&HostShare> {

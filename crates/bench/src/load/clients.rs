@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use vatrena_client::{Client, ClientGroup, ClientOptions};
 use vatrena_types::{Claim, Genesis, Outcome, ValidatorIndex};
 
@@ -36,6 +37,7 @@ pub struct KnownOutcome {
 pub struct TrackedClient {
     /// The index among the clients of all processes.
     pub index: usize,
+    pub shard_index: usize,
     pub client: Client,
     pub preferred_validator: usize,
     pub last_outcome: Mutex<Option<KnownOutcome>>,
@@ -54,16 +56,24 @@ impl TrackedClient {
 
 pub struct ClientPool {
     pub clients: Vec<TrackedClient>,
+    /// Runtimes with one thread each. A client's connection and all its tasks run on one of them, since a
+    /// hand-over between threads costs more than the task.
+    pub shards: Vec<Handle>,
     groups: Vec<ClientGroup>,
     connect_error_count: AtomicU64,
 }
 
+/// `client_index` is an index into [`ClientPool::clients`].
+pub fn select_shard(client_index: usize, shard_count: usize) -> usize {
+    client_index % shard_count
+}
+
 impl ClientPool {
-    pub fn new(plan: &Plan, process: usize, genesis: &Genesis) -> Self {
+    pub fn new(plan: &Plan, process: usize, genesis: &Genesis, shards: Vec<Handle>) -> Self {
         let workload = &plan.workload;
         let ingress = ZipfIndex::new(workload.validators as u32, workload.traffic.ingress_zipf);
         let mut groups = Vec::new();
-        let create_client = |index: usize| {
+        let create_client = |(client_index, index): (usize, usize)| {
             if groups.is_empty() || !workload.share_certificates {
                 groups.push(create_client_group(
                     genesis,
@@ -75,6 +85,7 @@ impl ClientPool {
             let preferred_validator = ingress.draw_index(&mut generator) as usize;
             TrackedClient {
                 index,
+                shard_index: select_shard(client_index, shards.len()),
                 client: create_client(&groups[groups.len() - 1], preferred_validator),
                 preferred_validator,
                 last_outcome: Mutex::default(),
@@ -83,7 +94,8 @@ impl ClientPool {
         };
         let indexes = plan.list_process_share(process, workload.clients);
         Self {
-            clients: indexes.into_iter().map(create_client).collect(),
+            clients: indexes.into_iter().enumerate().map(create_client).collect(),
+            shards,
             groups,
             connect_error_count: AtomicU64::new(0),
         }
@@ -91,7 +103,10 @@ impl ClientPool {
 
     pub async fn connect_clients(&self, process_count: usize) {
         let connect_client = async |tracked: &TrackedClient| {
-            if tracked.client.connect().await.is_err() {
+            let client = tracked.client.clone();
+            let task =
+                self.shards[tracked.shard_index].spawn(async move { client.connect().await });
+            if !matches!(task.await, Ok(Ok(()))) {
                 self.connect_error_count.fetch_add(1, Ordering::Relaxed);
             }
         };

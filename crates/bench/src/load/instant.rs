@@ -10,7 +10,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Runtime;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout_at};
 use vatrena_client::{Client, FeedPage, SubmitError};
@@ -33,8 +33,6 @@ struct BankContext {
     load: Arc<LoadContext>,
     traffic: InstantTraffic,
     signer: PaymentSigner,
-    /// The runtime of the clients' connections.
-    client_runtime: Handle,
     deadline: Instant,
 }
 
@@ -51,7 +49,6 @@ struct Bank {
 /// Starts this process's share of the banks, unless the workload has no instant payments.
 pub fn start_banks(
     load: &Arc<LoadContext>,
-    client_runtime: &Handle,
     core_count: usize,
 ) -> Result<Option<(Runtime, JoinHandle<()>)>> {
     let workload = &load.plan.workload;
@@ -65,7 +62,6 @@ pub fn start_banks(
         load: load.clone(),
         traffic,
         signer: PaymentSigner::new(workload, load.genesis.compute_chain_id()),
-        client_runtime: client_runtime.clone(),
         deadline: Instant::now()
             + load
                 .clock
@@ -165,8 +161,7 @@ impl Bank {
             if self.has_account(payment.payee)
                 && let Some(key) = ReservationKey::from_transaction(&entry.transaction)
             {
-                let answer = send_answer(self.context.clone(), payment, key);
-                self.context.client_runtime.spawn(answer);
+                start_answer(&self.context, payment, key);
             }
         }
     }
@@ -235,24 +230,34 @@ pub fn sign_creditor_answer(
     Some(signer.sign_answer(payee, operation, generator.random()))
 }
 
+/// Sends the creditor's answer on the shard of a random client.
+fn start_answer(context: &Arc<BankContext>, payment: PaymentRecord, key: ReservationKey) {
+    let LoadContext { plan, pool, .. } = &*context.load;
+    let mut generator =
+        create_generator(plan.workload.seed, Stream::Answers, payment.tag.to_number());
+    let client_index = generator.random_range(0..pool.clients.len());
+    let answer = send_answer(context.clone(), (payment, key), client_index, generator);
+    pool.shards[pool.clients[client_index].shard_index].spawn(answer);
+}
+
 /// Submits the creditor's answer, if the workload has one for `payment`, until it has an outcome.
-async fn send_answer(context: Arc<BankContext>, payment: PaymentRecord, key: ReservationKey) {
+async fn send_answer(
+    context: Arc<BankContext>,
+    (payment, key): (PaymentRecord, ReservationKey),
+    client_index: usize,
+    mut generator: ChaCha8Rng,
+) {
     let BankContext {
         load,
         traffic,
         signer,
         ..
     } = &*context;
-    let mut generator = create_generator(
-        load.plan.workload.seed,
-        Stream::Answers,
-        payment.tag.to_number(),
-    );
     let Some(answer) = sign_creditor_answer(signer, &mut generator, traffic, payment.payee, key)
     else {
         return;
     };
-    let tracked = &load.pool.clients[generator.random_range(0..load.pool.clients.len())];
+    let tracked = &load.pool.clients[client_index];
     let repeat_until_settled = async {
         loop {
             match tracked

@@ -49,6 +49,9 @@ pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A payment costs about 0.1 ms of client CPU time, half of it in the kernel. Clients that share no
 /// certificates need several times that, and get every core.
 const MAX_CLIENT_THREADS: usize = 4;
+const MIN_CLIENT_THREADS: usize = 2;
+/// Each thread wakes once per ms, so further ones cost CPU time. This leaves each room for the receipts of a block.
+const RATE_PER_CLIENT_THREAD: f64 = 4_000.0;
 
 /// Signals that the clients are connected and the first payments are signed.
 #[derive(Deserialize, Serialize)]
@@ -100,18 +103,23 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
         .get()
         .div_ceil(host.load_processes.len());
     let client_thread_count = match plan.workload.share_certificates {
-        true => core_count.min(MAX_CLIENT_THREADS),
+        true => ((plan.get_process_rate() / RATE_PER_CLIENT_THREAD).ceil() as usize)
+            .clamp(MIN_CLIENT_THREADS, MAX_CLIENT_THREADS)
+            .min(core_count),
         false => core_count,
     };
-    let runtime = build_runtime("client", client_thread_count)?;
+    let runtimes = (0..client_thread_count).map(|_| build_runtime("client", 1));
+    let runtimes = runtimes.collect::<Result<Vec<_>>>()?;
+    let runtime = &runtimes[0];
     let start = spawn_start_reader();
 
-    let pool = ClientPool::new(&plan, process, &genesis);
+    let shards = runtimes.iter().map(|runtime| runtime.handle().clone());
+    let pool = ClientPool::new(&plan, process, &genesis, shards.collect());
     let (signed_sender, signed_receiver) = oneshot::channel();
     let payments = PaymentSigner::new(&plan.workload, genesis.compute_chain_id()).spawn_pipeline(
         plan.workload.clone(),
         process as u16,
-        pool.clients.len(),
+        &pool,
         core_count,
         move || _ = signed_sender.send(()),
     )?;
@@ -152,12 +160,14 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
     let feed_readers = reader_runtime.spawn(feeds::run_feed_readers(context.clone()));
     let change = reader_runtime.spawn(change::run_change(context.clone()));
-    let mut banks = instant::start_banks(&context, runtime.handle(), core_count)?;
-    std::thread::scope(|scope| {
-        scope.spawn(|| reads::run_lookups(&context, &runtime));
-        payments::submit_payments(&context, &runtime, payments);
-    });
+    let mut banks = instant::start_banks(&context, core_count)?;
+    let mut dispatchers = Vec::new();
+    for ((shard_index, shard), payments) in runtimes.iter().enumerate().zip(payments) {
+        dispatchers.push(shard.spawn(reads::run_lookups(context.clone(), shard_index)));
+        dispatchers.push(shard.spawn(payments::submit_payments(context.clone(), payments)));
+    }
     let usage = runtime.block_on(async {
+        futures_util::future::try_join_all(dispatchers).await?;
         log_readers.await?;
         feed_readers.await?;
         if let Some((_, banks)) = &mut banks {
@@ -185,7 +195,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
         })?
     );
     // A handshake that is still running would race the exit handlers of the TLS library.
-    drop((runtime, reader_runtime, banks));
+    drop((runtimes, reader_runtime, banks));
     Ok(())
 }
 

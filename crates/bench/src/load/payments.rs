@@ -1,10 +1,10 @@
 //! Submits each payment at its scheduled time, however many are outstanding.
 
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use tokio::runtime::Runtime;
+use futures_util::{StreamExt, stream};
+use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, timeout_at};
 use vatrena_client::{Submission, SubmitError};
 use vatrena_types::ValidatorIndex;
@@ -17,24 +17,24 @@ use super::traffic::PlannedPayment;
 use super::{LoadContext, RECEIPT_TIMEOUT};
 use crate::history::{PaymentClass, Verdict, get_hash_prefix};
 
-/// Returns once every payment has a settlement receipt, has been refused or has timed out.
-pub fn submit_payments(
-    context: &Arc<LoadContext>,
-    runtime: &Runtime,
-    payments: Receiver<Vec<SignedPayment>>,
+/// Runs the payments of one shard. Returns once each has a settlement receipt, has been refused or has timed out.
+pub async fn submit_payments(
+    context: Arc<LoadContext>,
+    mut payments: Receiver<Vec<SignedPayment>>,
 ) {
     let remaining = context
         .clock
         .get_remaining((context.run_duration + RECEIPT_TIMEOUT).as_secs_f64());
     let deadline = Instant::now() + remaining;
-    let tasks = payments.into_iter().flatten().map(|payment| {
+    let chunks = stream::poll_fn(|task_context| payments.poll_recv(task_context));
+    let tasks = chunks.flat_map(stream::iter).map(|payment| {
         let (context, submit_time) = (context.clone(), payment.planned.submit_time);
         (submit_time, async move {
             super::feeds::start_absence_lookups(&context, &payment);
             run_payment(&context, payment, deadline).await
         })
     });
-    dispatch_tasks(&context.clock, runtime, tasks);
+    dispatch_tasks(&context.clock, tasks).await;
 }
 
 async fn run_payment(context: &LoadContext, payment: SignedPayment, deadline: Instant) {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use rand::RngExt;
-use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use vatrena_client::{LogContent, NodeError, ReadError};
@@ -23,8 +22,8 @@ use crate::workload::Phase;
 const VALIDATOR_SWITCH_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_BALANCE_READS: usize = 32;
 
-/// Runs this process's share of the lookups: half payment lookups, half balance reads.
-pub fn run_lookups(context: &Arc<LoadContext>, runtime: &Runtime) {
+/// Runs one shard's share of the lookups: half payment lookups, half balance reads.
+pub async fn run_lookups(context: Arc<LoadContext>, shard_index: usize) {
     let workload = &context.plan.workload;
     let phase = Phase {
         duration_s: context.run_duration.as_secs_f64(),
@@ -35,10 +34,13 @@ pub fn run_lookups(context: &Arc<LoadContext>, runtime: &Runtime) {
     let [arrival_generator, mut generator] = [Stream::LookupArrivals, Stream::Lookups]
         .map(|stream| create_generator(workload.seed, stream, context.process as u64));
     let accounts = ZipfIndex::new(workload.accounts, workload.traffic.payer_zipf);
-    let tasks = Arrivals::new(&[phase], share, arrival_generator).map(|time| {
+    let tasks = Arrivals::new(&[phase], share, arrival_generator).filter_map(|time| {
         let client_index = generator.random_range(0..context.pool.clients.len());
         let (account, is_payment_lookup) =
             (accounts.draw_index(&mut generator), generator.random());
+        if context.pool.clients[client_index].shard_index != shard_index {
+            return None;
+        }
         let context = context.clone();
         let task = async move {
             let tracked = &context.pool.clients[client_index];
@@ -73,9 +75,9 @@ pub fn run_lookups(context: &Arc<LoadContext>, runtime: &Runtime) {
             let is_answered = matches!(result, Ok(Ok(())));
             latencies.record_read(time, is_answered.then_some(latency));
         };
-        (time, task)
+        Some((time, task))
     });
-    dispatch_tasks(&context.clock, runtime, tasks);
+    dispatch_tasks(&context.clock, stream::iter(tasks)).await;
 }
 
 /// Looks up a payment whose receipt the client holds.
