@@ -16,8 +16,10 @@ mod statistics;
 mod tail;
 mod traffic;
 
+use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -50,8 +52,9 @@ pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// certificates need several times that, and get every core.
 const MAX_CLIENT_THREADS: usize = 4;
 const MIN_CLIENT_THREADS: usize = 2;
-/// Each thread wakes once per ms, so further ones cost CPU time. This leaves each room for the receipts of a block.
+/// Each further thread costs wake-ups. This rate leaves a thread room for the receipts of a block.
 const RATE_PER_CLIENT_THREAD: f64 = 4_000.0;
+const WAKE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Signals that the clients are connected and the first payments are signed.
 #[derive(Deserialize, Serialize)]
@@ -108,7 +111,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
             .min(core_count),
         false => core_count,
     };
-    let runtimes = (0..client_thread_count).map(|_| build_runtime("client", 1));
+    let runtimes = (0..client_thread_count).map(|_| build_shard(plan.get_process_rate()));
     let runtimes = runtimes.collect::<Result<Vec<_>>>()?;
     let runtime = &runtimes[0];
     let start = spawn_start_reader();
@@ -197,6 +200,19 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     // A handshake that is still running would race the exit handlers of the TLS library.
     drop((runtimes, reader_runtime, banks));
     Ok(())
+}
+
+/// Returns a runtime with one thread. At a high `process_rate`, it handles the events of each [`WAKE_INTERVAL`]
+/// together. Their wait counts as latency.
+fn build_shard(process_rate: f64) -> Result<Runtime> {
+    thread_local!(static WOKEN_AT: Cell<Instant> = Cell::new(Instant::now()));
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("client").enable_all();
+    if process_rate >= RATE_PER_CLIENT_THREAD {
+        builder.on_thread_unpark(|| WOKEN_AT.set(Instant::now()));
+        builder.on_thread_park(|| sleep(WAKE_INTERVAL.saturating_sub(WOKEN_AT.get().elapsed())));
+    }
+    Ok(builder.build()?)
 }
 
 fn build_runtime(thread_name: &str, thread_count: usize) -> Result<Runtime> {
