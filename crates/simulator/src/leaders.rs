@@ -75,6 +75,14 @@ impl LeaderArguments {
                 Scenario::create_noisy(self.seed, count, fault_limit, duration),
             ),
         ];
+        for silent_count in [0, fault_limit] {
+            for noise_percent in [40, 80] {
+                scenarios.push((
+                    format!("main, {silent_count} silent, noise {noise_percent}%"),
+                    Scenario::create_main(self.seed, count, silent_count, noise_percent, duration),
+                ));
+            }
+        }
         for (order_delay_ms, acceptance_delay_ms) in [(155, 10), (260, 0), (190, 240), (490, 590)] {
             let mut scenario = loaded.clone();
             scenario.attack.leader_delay = Duration::from_millis(order_delay_ms);

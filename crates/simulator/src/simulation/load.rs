@@ -9,7 +9,7 @@ use vatrena_types::{
     testing::{TestNetwork, derive_key},
 };
 
-use super::{Behavior, Mark, World, event::ProcessEvent, host::HostIndex};
+use super::{Behavior, DelayProfile, Mark, World, event::ProcessEvent, host::HostIndex};
 
 /// How long the load continues without a quorum. The client API refuses sooner, for lack of finality.
 const OUTAGE_ADMISSION_TIME: Duration = Duration::from_secs(10);
@@ -42,7 +42,16 @@ impl World {
     pub fn schedule_next_batch(&mut self, host: HostIndex) {
         let mean_interval = self.scenario.batch_interval * self.scenario.validator_count as u32;
         let start = (self.scenario.outage_start).map_or(self.now, |time| time.max(self.now));
-        let time = start + self.random.draw_duration(2 * mean_interval);
+        let interval = match self.scenario.delay_profile {
+            // The rates fall with the square root of the index, and a lane's interval with that of its rate.
+            DelayProfile::Main { .. } => {
+                let rank = (host + 1) as f64 / self.scenario.validator_count as f64;
+                let interval = mean_interval.mul_f64(1.3 * rank.sqrt().sqrt());
+                interval + self.random.draw_duration(interval / 4)
+            }
+            _ => self.random.draw_duration(2 * mean_interval),
+        };
+        let time = start + interval;
         self.schedule_process_event(host, time, ProcessEvent::SealBatch);
     }
 

@@ -17,6 +17,11 @@ use super::{
 
 pub(super) const MAX_SLOW_BULK_DELAY: Duration = Duration::from_secs(3);
 
+/// The shortest bulk link of [`DelayProfile::Main`].
+const MAIN_MIN_BULK_DELAY: Duration = Duration::from_millis(10);
+/// By how much its longest one exceeds that, and the jitter of each.
+const MAIN_BULK_SPREAD: Duration = Duration::from_millis(30);
+
 /// The quantiles of [`DelayProfile::Noisy`], in thousandths and milliseconds.
 const NOISY_QUANTILES: [(u64, u64); 7] = [
     (0, 3),
@@ -69,7 +74,7 @@ impl Network {
         for (index, (control, bulk)) in control.iter_mut().zip(bulk).enumerate() {
             control.max_delay = match scenario.delay_profile {
                 DelayProfile::Fast => limit / 10,
-                DelayProfile::Noisy => limit,
+                DelayProfile::Noisy | DelayProfile::Main { .. } => limit,
                 DelayProfile::Uniform => random.draw_duration(limit),
                 DelayProfile::Extreme
                 | DelayProfile::Maximal
@@ -281,6 +286,9 @@ impl World {
         let delay = match self.scenario.delay_profile {
             DelayProfile::Fast | DelayProfile::Uniform => self.random.draw_duration(max_delay),
             DelayProfile::Noisy => draw_noisy_delay(&mut self.random),
+            DelayProfile::Main { noise_percent } => {
+                draw_noisy_delay(&mut self.random) * noise_percent / 100
+            }
             DelayProfile::Extreme if self.random.draw_percent(60) => Duration::ZERO,
             DelayProfile::Grouped if self.hosts[from].group == self.hosts[to].group => {
                 Duration::ZERO
@@ -328,6 +336,16 @@ impl World {
         } else {
             self.network.get_channel(Plane::Bulk, from, to).max_delay
         };
+        if let DelayProfile::Main { .. } = self.scenario.delay_profile {
+            // `max_delay` is uniform up to `max_bulk_delay`.
+            let link_delay = MAIN_MIN_BULK_DELAY
+                + MAIN_BULK_SPREAD
+                    .mul_f64(max_delay.div_duration_f64(self.scenario.max_bulk_delay))
+                + self.random.draw_duration(MAIN_BULK_SPREAD)
+                + self.draw_control_delay(from, to);
+            let departure = self.hosts[from].skip_stolen_time(self.now);
+            return self.hosts[to].skip_stolen_time(departure + link_delay) - self.now;
+        }
         max_delay - self.random.draw_duration(max_delay / 4)
     }
 
@@ -408,7 +426,7 @@ impl World {
             || self.find_slow_control(host, peer_host).is_some()
             || self.find_slow_control(peer_host, host).is_some();
         (!is_overdue).then(|| match self.scenario.delay_profile {
-            DelayProfile::Noisy | DelayProfile::NearByzantine => {
+            DelayProfile::Noisy | DelayProfile::Main { .. } | DelayProfile::NearByzantine => {
                 self.draw_control_delay(host, peer_host) + self.draw_control_delay(peer_host, host)
             }
             _ => self.network.get_round_trip(Plane::Control, host, peer_host),
