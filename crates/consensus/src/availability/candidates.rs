@@ -10,7 +10,7 @@ use std::{
 
 use vatrena_types::{BatchId, BlockHeader, ValidatorIndex};
 
-use super::poll::MAX_CANDIDATES_PER_LANE;
+use super::poll::POLL_CANDIDATES_PER_LANE;
 
 /// A lane whose batches take longer than this many to spread is ordered by its announcements.
 const MAX_EARLY_TIPS_PER_LANE: usize = 32;
@@ -149,8 +149,8 @@ impl Candidates {
         }
     }
 
-    /// Selects, per lane, one announced batch and the newest early tips that are about as old as
-    /// predicted, or older. Returns nothing if no candidate is likely to have a quorum.
+    /// Selects one announced batch per lane, and fills the poll with the lanes' early tips in turn. So a busy
+    /// lane gets the capacity that the others leave. Returns nothing if no candidate is likely to have a quorum.
     pub fn select_candidates(
         &mut self,
         now: Duration,
@@ -169,23 +169,35 @@ impl Candidates {
         if self.due_at.is_none_or(|due_at| due_at > now) {
             return selection;
         }
+        let capacity = POLL_CANDIDATES_PER_LANE * self.lanes.len();
+        let mut ranked_tips = Vec::new();
         for lane in &mut self.lanes {
             selection.extend(lane.polled.map(|tip| (tip, Origin::Announced)));
-            let polled_height = lane.polled.map_or(0, |tip| tip.height);
-            let min_age = lane.predicted_age.saturating_sub(self.age_margin);
-            let newest_first = (lane.early.iter_mut().rev())
-                .filter(|tip| tip.received_at + min_age <= now && tip.batch.height > polled_height);
-            let count = MAX_CANDIDATES_PER_LANE - usize::from(lane.polled.is_some());
-            for tip in newest_first.take(count) {
-                tip.poll_count += 1;
-                selection.insert(tip.batch, Origin::Early(now - tip.received_at));
-            }
+            let first_rank = usize::from(lane.polled.is_some());
+            ranked_tips.extend((first_rank..).zip(lane.rank_early_tips(now, self.age_margin)));
+        }
+        ranked_tips.sort_by_key(|(rank, _)| *rank);
+        for (_, tip) in ranked_tips.into_iter().take(capacity - selection.len()) {
+            tip.poll_count += 1;
+            selection.insert(tip.batch, Origin::Early(now - tip.received_at));
         }
         selection
     }
 }
 
 impl Lane {
+    /// Returns the early tips above the polled batch that are at most `age_margin` younger than predicted.
+    /// The nearest to the predicted age is first.
+    fn rank_early_tips(&mut self, now: Duration, age_margin: Duration) -> Vec<&mut EarlyTip> {
+        let polled_height = self.polled.map_or(0, |tip| tip.height);
+        let min_age = self.predicted_age.saturating_sub(age_margin);
+        let mut tips: Vec<_> = (self.early.iter_mut().rev())
+            .filter(|tip| tip.received_at + min_age <= now && tip.batch.height > polled_height)
+            .collect();
+        tips.sort_by_key(|tip| (now - tip.received_at).abs_diff(self.predicted_age));
+        tips
+    }
+
     fn get_due_time(&self) -> Option<Duration> {
         if self.polled.is_some() {
             return Some(Duration::ZERO);
@@ -219,6 +231,42 @@ mod tests {
         let selection = candidates.select_candidates(Duration::from_millis(130), |_| true);
         let expected = Selection::from([(second, Origin::Early(Duration::from_millis(30)))]);
         assert_eq!(selection, expected);
+    }
+
+    /// Returns the heights per lane in a poll at 100 ms, if each lane has sealed a batch every
+    /// `intervals_ms` from time 0 on, and its predicted age is 50 ms.
+    fn select_heights<const N: usize>(intervals_ms: [u64; N]) -> [Vec<u64>; N] {
+        let mut candidates = Candidates::new(N, Duration::from_millis(17));
+        for (lane, interval_ms) in ValidatorIndex::enumerate(&intervals_ms) {
+            candidates.lanes[lane].predicted_age = Duration::from_millis(50);
+            for height in 1..=100 / interval_ms {
+                let digest = Digest::default();
+                let batch = BatchId {
+                    lane,
+                    height,
+                    digest,
+                };
+                candidates.insert_early_tip(batch, Duration::from_millis(height * interval_ms));
+            }
+        }
+        let mut heights = [const { Vec::new() }; N];
+        for batch in candidates
+            .select_candidates(Duration::from_millis(100), |_| true)
+            .keys()
+        {
+            heights[usize::from(batch.lane)].push(batch.height);
+        }
+        heights
+    }
+
+    #[test]
+    fn busy_lane_gets_the_unused_capacity_around_its_predicted_age() {
+        assert_eq!(select_heights([5, 50]), [vec![8, 9, 10, 11, 12], vec![1]]);
+    }
+
+    #[test]
+    fn busy_lane_takes_no_capacity_from_another_lane() {
+        assert_eq!(select_heights([5, 10]), [vec![9, 10, 11], vec![4, 5, 6]]);
     }
 
     #[test]

@@ -7,7 +7,8 @@ use vatrena_types::{
 
 use crate::{Message, get_message_limit};
 
-pub(super) const MAX_CANDIDATES_PER_LANE: usize = 3;
+/// The lanes share the sum of these.
+pub(super) const POLL_CANDIDATES_PER_LANE: usize = 3;
 /// An upper bound of the bytes of [`crate::Message::Poll`] other than its candidates.
 const POLL_OVERHEAD_BYTES: usize = 32;
 /// An upper bound of the bytes of [`Message::Availability`] other than its attestations.
@@ -33,7 +34,7 @@ impl Poll {
     }
 
     pub(crate) fn get_capacity(validator_count: usize) -> usize {
-        (MAX_CANDIDATES_PER_LANE * validator_count).max(Self::get_part_length(validator_count))
+        (POLL_CANDIDATES_PER_LANE * validator_count).max(Self::get_part_length(validator_count))
     }
 
     /// Returns how many candidates fit into one message.
