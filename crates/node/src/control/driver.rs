@@ -32,6 +32,7 @@ use vatrena_types::{CertifiedChange, FinalizedBlock, Height, ValidatorIndex, Val
 use super::{
     BlameReport, ControlContext, ControlReport, Phase, StartupWait, StorageFaults,
     create_mesh_config,
+    forwarder::Forwarder,
     links::Links,
     report::is_wal_blocked,
     wal_thread::{self, WalCommand, WalHandle},
@@ -41,6 +42,8 @@ use crate::{latency::LatencyStatistics, lost_disk::track_lost_disk};
 /// Inputs from other threads that are taken between two polls of the sockets.
 const MAX_INPUTS_PER_POLL: usize = 512;
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between two groups of messages for another thread, in the mesh's wake intervals.
+const FORWARDING_WAKE_INTERVALS: u32 = 4;
 
 pub(super) struct Driver {
     plane: ControlPlane,
@@ -73,8 +76,12 @@ struct Host {
     delta: Duration,
     /// The latest reading of the state machine's clock, and the mesh's clock at that moment.
     last_reading: (Duration, Instant),
+    /// The wall clock at `last_reading`.
+    wall_ms: u64,
     has_pending_inputs: bool,
     mesh_events: Vec<MeshEvent>,
+    result_signatures: Forwarder<ExecutionInput>,
+    freshness_messages: Forwarder<FreshnessInput>,
     /// The first error of this iteration. It stops the node.
     failure: Option<anyhow::Error>,
     last_blame: Option<BlameReport>,
@@ -154,8 +161,11 @@ impl Driver {
             wal,
             delta,
             last_reading: (read_raw_clock(), Instant::now()),
+            wall_ms: get_unix_time_ms(),
             has_pending_inputs: false,
             mesh_events: Vec::new(),
+            result_signatures: Forwarder::new(Instant::now()),
+            freshness_messages: Forwarder::new(Instant::now()),
             failure: None,
             last_blame: None,
             startup_wait: None,
@@ -197,6 +207,8 @@ impl Driver {
         while !supervisor.is_stopping() && !self.host.is_retired {
             self.run_iteration()?;
         }
+        // The signatures on an epoch's last results may be among them.
+        (self.host).flush_forwarders(Instant::now() + self.host.delta);
         let hooks = self.host.links.mesh.close();
         self.host.wal.close_log(&supervisor)?;
         Ok(hooks)
@@ -238,6 +250,7 @@ impl Driver {
         self.forward_disk_check();
         self.plane.run_iteration(&mut self.host);
         let (_, now) = self.host.last_reading;
+        self.host.flush_forwarders(now);
         if self.plane.get_receive_budget() != self.receive_budget
             || self.budget_lowered_at.is_some_and(|time| now >= time)
         {
@@ -387,6 +400,14 @@ impl Host {
         }
     }
 
+    fn flush_forwarders(&mut self, now: Instant) {
+        let (config, queues) = (&self.context.config, &self.context.queues);
+        let interval =
+            FORWARDING_WAKE_INTERVALS * config.get_wake_interval(&self.membership.genesis);
+        (self.result_signatures).flush_items(&queues.execution, now, interval);
+        (self.freshness_messages).flush_items(&queues.freshness, now, interval);
+    }
+
     /// Converts a time of the state machine to one of the mesh.
     fn convert_time(&self, time: Duration) -> Instant {
         let (reading, instant) = self.last_reading;
@@ -456,12 +477,13 @@ impl ControlIo for Host {
                 "the control thread stalled"
             );
         }
+        self.wall_ms = get_unix_time_ms();
         Now {
             monotonic,
             // A stall between the two readings can only make this too small.
             suspended: read_system_clock(ClockId::Boottime)
                 .saturating_sub(read_system_clock(ClockId::Monotonic)),
-            wall_ms: get_unix_time_ms(),
+            wall_ms: self.wall_ms,
         }
     }
 
@@ -469,7 +491,10 @@ impl ControlIo for Host {
         let timeout = if self.has_pending_inputs {
             Duration::ZERO
         } else {
-            timeout.min(STOP_CHECK_INTERVAL)
+            let (_, now) = self.last_reading;
+            (timeout.min(STOP_CHECK_INTERVAL))
+                .min(self.result_signatures.get_timeout(now))
+                .min(self.freshness_messages.get_timeout(now))
         };
         self.links.mesh.poll_events(timeout, &mut self.mesh_events);
         // A poll is answered with what is held, so the other threads' inputs go first.
@@ -544,15 +569,13 @@ impl ControlIo for Host {
     fn forward_result_signatures(&mut self, peer: ValidatorIndex, payload: Bytes) {
         let heap_bytes = payload.len();
         let input = ExecutionInput::Signatures(peer, payload);
-        self.context
-            .queues
-            .execution
-            .push_or_drop(input, heap_bytes);
+        self.result_signatures.push_item(input, heap_bytes);
     }
 
     fn forward_freshness_message(&mut self, peer: ValidatorIndex, payload: Bytes) {
-        let (queue, heap_bytes) = (&self.context.queues.freshness, payload.len());
-        queue.push_or_drop(FreshnessInput::Control(peer, payload), heap_bytes);
+        let heap_bytes = payload.len();
+        let input = FreshnessInput::Control(peer, payload);
+        self.freshness_messages.push_item(input, heap_bytes);
     }
 
     fn forward_change(&mut self, change: CertifiedChange) {
@@ -653,7 +676,7 @@ impl ControlIo for Host {
     }
 
     fn record_message(&mut self, peer: ValidatorIndex, timestamp_us: u64) {
-        let ((_, now), unix_time_ms) = (self.last_reading, get_unix_time_ms());
+        let ((_, now), unix_time_ms) = (self.last_reading, self.wall_ms);
         (self.links).record_message(peer.into(), timestamp_us, now, unix_time_ms);
     }
 

@@ -6,6 +6,7 @@
 mod context;
 mod driver;
 pub mod evidence;
+mod forwarder;
 mod links;
 mod own_stalls;
 pub(crate) mod report;
