@@ -9,7 +9,7 @@ use thiserror::Error;
 use crate::decoder::DecodeError;
 use crate::preface::Refusal;
 
-const REDIAL_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const REDIAL_DELAY: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(1);
 /// For this long after a new peer list, a peer that expects or has another key is probably about to get that list too.
 const EPOCH_ENTRY_PERIOD: Duration = Duration::from_secs(5);

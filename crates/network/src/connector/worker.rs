@@ -18,7 +18,7 @@ use super::handshake::{Handshake, Progress};
 use super::{Command, HandshakeOutcome, OutcomeSender, Resources};
 use crate::clock::Clock;
 use crate::config::MeshConfig;
-use crate::error::ConnectionError;
+use crate::error::{ConnectionError, REDIAL_DELAY};
 use crate::hooks::LinkLayer;
 use crate::link_budget::Direction;
 use crate::send_window::SEGMENT_HEADER_BYTES;
@@ -66,6 +66,11 @@ pub(super) struct Worker {
     last_token: Token,
     link_layer: Option<Box<dyn LinkLayer>>,
     outcomes: OutcomeSender,
+}
+
+/// Rounds `time` down to a multiple of [`REDIAL_DELAY`], so that one wake-up dials all peers that are down.
+fn align_redial_time(time: Duration) -> Duration {
+    time - Duration::from_nanos((time.as_nanos() % REDIAL_DELAY.as_nanos()) as u64)
 }
 
 impl Worker {
@@ -194,8 +199,9 @@ impl Worker {
     }
 
     fn report_dial_failure(&mut self, peer: usize, error: ConnectionError) {
-        let delay = error.get_redial_delay(self.clock.get_elapsed(Instant::now()));
-        self.schedule_dial(peer, Instant::now() + delay);
+        let elapsed = self.clock.get_elapsed(Instant::now());
+        let redial_time = align_redial_time(elapsed + error.get_redial_delay(elapsed));
+        self.schedule_dial(peer, self.clock.get_instant(redial_time));
         (self.outcomes).send_outcome(peer, HandshakeOutcome::DialFailed { peer, error });
     }
 
@@ -375,5 +381,21 @@ impl Worker {
         (self.poll.registry()).register(stream, self.last_token, SOCKET_INTEREST)?;
         self.handshakes.insert(self.last_token, handshake);
         Ok(self.last_token)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failures_within_one_delay_share_a_redial_that_is_never_later_than_the_delay() {
+        let get_redial_ms = |failure_ms| {
+            align_redial_time(Duration::from_millis(failure_ms) + REDIAL_DELAY).as_millis()
+        };
+        assert_eq!(
+            [100, 101, 149, 150].map(get_redial_ms),
+            [150, 150, 150, 200]
+        );
     }
 }
