@@ -39,9 +39,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         if first % BATCHES_PER_SECOND == 0 {
             writer.write_checkpoint(Height(first), &[first / LANE_COUNT as u64; LANE_COUNT])?;
         }
-        for index in first..first + BATCHES_PER_GROUP {
-            let batch = &batches[index as usize % LANE_COUNT];
-            let location = writer.append_batch(batch)?;
+        let group = &batches[first as usize % LANE_COUNT..][..BATCHES_PER_GROUP as usize];
+        for ((batch, location), index) in
+            group.iter().zip(writer.append_batches(group)?).zip(first..)
+        {
             writer.mark_ordered(batch.get_id().lane, index / LANE_COUNT as u64 + 1, location);
         }
         writer.sync_batches()?;

@@ -10,6 +10,7 @@ mod rebuild;
 mod reindex;
 mod search;
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -422,14 +423,22 @@ pub struct BatchWriter {
 impl BatchWriter {
     /// Appends `batch`. It is readable at once, and durable after the next [`Self::sync_batches`].
     pub fn append_batch(&mut self, batch: &Batch) -> Result<Location> {
-        let location = self.log.append_record(batch.get_bytes())?;
-        let id = batch.get_id();
-        self.pending.insert(PendingBatch {
-            location,
-            lane: id.lane,
-            height: id.height,
-        });
-        Ok(location)
+        Ok(self.append_batches(&[batch])?[0])
+    }
+
+    /// Like [`Self::append_batch`] for each of `batches`, with one write for all.
+    pub fn append_batches(&mut self, batches: &[impl Borrow<Batch>]) -> Result<Vec<Location>> {
+        let batches = batches.iter().map(Borrow::<Batch>::borrow);
+        let payloads = batches.clone().map(|batch| &batch.get_bytes()[..]);
+        let locations = self.log.append_group(payloads)?;
+        for (id, &location) in batches.map(Batch::get_id).zip(&locations) {
+            self.pending.insert(PendingBatch {
+                location,
+                lane: id.lane,
+                height: id.height,
+            });
+        }
+        Ok(locations)
     }
 
     /// Makes every appended batch durable with one `fdatasync`, or none if there is no new batch.

@@ -18,7 +18,7 @@ use crate::record_log::{Location, RecordReader};
 use crate::segment::{RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES};
 
 /// `O_DIRECT` needs the offset, the length and the buffer aligned to the device's block.
-const ALIGNMENT_BYTES: usize = 4096;
+pub(crate) const ALIGNMENT_BYTES: usize = 4096;
 /// The size of one read of a file that is read mostly in order. It bounds the delay of other IO.
 pub(crate) const WINDOW_BYTES: usize = 128 << 10;
 /// A smaller read is charged this size, so that a limit on bytes also limits the operations.

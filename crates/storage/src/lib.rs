@@ -33,6 +33,7 @@ mod batch_store;
 mod block_store;
 mod bounded_read;
 mod direct_reader;
+mod direct_writer;
 pub mod disk;
 mod disk_budget;
 mod error;

@@ -264,9 +264,39 @@ impl RecordLog {
 
     /// Appends the concatenation of `parts` as one record, without copying them.
     pub fn append_parts(&mut self, parts: &[&[u8]]) -> Result<Location> {
-        if self.segment.end_offset >= u64::from(self.segment_bytes) || self.segment.is_deleted() {
+        if self.is_segment_full() || self.segment.is_deleted() {
             self.seal_segment()?;
         }
+        let location = self.append_to_segment(parts)?;
+        self.latch.guard_write(|| self.segment.flush_records())?;
+        Ok(location)
+    }
+
+    /// Like [`Self::append_record`] for each of `payloads`, with few writes, which bypass the page cache. Until the
+    /// segment is sealed or the log is dropped, the file may end with padding that looks like a torn tail.
+    pub fn append_group<'a>(
+        &mut self,
+        payloads: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<Vec<Location>> {
+        let mut locations = Vec::new();
+        for payload in payloads {
+            if self.is_segment_full() || locations.is_empty() && self.segment.is_deleted() {
+                self.seal_segment()?;
+            }
+            self.latch
+                .guard_write(|| self.segment.start_direct_writes())?;
+            // The records before an oversized one must not stay in the buffer, where no sync reaches them.
+            locations.push(self.append_to_segment(&[payload]));
+        }
+        self.latch.guard_write(|| self.segment.flush_records())?;
+        locations.into_iter().collect()
+    }
+
+    fn is_segment_full(&self) -> bool {
+        self.segment.end_offset >= u64::from(self.segment_bytes)
+    }
+
+    fn append_to_segment(&mut self, parts: &[&[u8]]) -> Result<Location> {
         let extent = self
             .latch
             .guard_write(|| self.segment.append_record(parts))?;
@@ -316,6 +346,8 @@ impl RecordLog {
 
     /// Syncs the current segment before it starts the next, so only the last can have a torn tail.
     fn seal_segment(&mut self) -> Result<()> {
+        self.latch
+            .guard_write(|| self.segment.finish_direct_writes())?;
         self.sync_records()?;
         let segments = &self.reader.segments;
         let (number, size_bytes) = (self.segment_number, self.segment.end_offset);

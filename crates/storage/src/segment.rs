@@ -20,6 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
+use crate::direct_writer::DirectWriter;
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 use crate::files::{check_version, replace_file};
@@ -79,6 +80,7 @@ pub(crate) struct SegmentWriter {
     pub(crate) path: DiskPath,
     pub(crate) end_offset: u64,
     pub(crate) marker: Marker,
+    direct_writer: Option<DirectWriter>,
 }
 
 impl SegmentWriter {
@@ -107,6 +109,7 @@ impl SegmentWriter {
                 path: path.to_owned(),
                 end_offset: SEGMENT_HEADER_BYTES,
                 marker,
+                direct_writer: None,
             };
             for record in records {
                 segment.append_record(&[record.as_ref()])?;
@@ -138,10 +141,38 @@ impl SegmentWriter {
             path: path.clone(),
             end_offset: scan.end_offset,
             marker,
+            direct_writer: None,
         }))
     }
 
-    /// Writes the concatenation of `parts` as one record, with one system call and no copy.
+    /// Makes appends bypass the page cache, and wait in a buffer for [`Self::flush_records`].
+    pub(crate) fn start_direct_writes(&mut self) -> Result<()> {
+        if self.direct_writer.is_none() {
+            let open_writer =
+                || DirectWriter::open(self.file.clone(), &self.path, self.marker, self.end_offset);
+            self.direct_writer =
+                Some(track_sync(&self.path, open_writer).with_path("read", &self.path)?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn flush_records(&mut self) -> Result<()> {
+        let Some(writer) = &mut self.direct_writer else {
+            return Ok(());
+        };
+        track_sync(&self.path, || writer.flush_buffer()).with_path("write", &self.path)
+    }
+
+    /// Makes the file end with the last appended record.
+    pub(crate) fn finish_direct_writes(&mut self) -> Result<()> {
+        self.flush_records()?;
+        let Some(mut writer) = self.direct_writer.take() else {
+            return Ok(());
+        };
+        track_sync(&self.path, || writer.remove_padding()).with_path("truncate", &self.path)
+    }
+
+    /// Writes the concatenation of `parts` as one record. Without direct writes, that takes one system call and no copy.
     pub(crate) fn append_record(&mut self, parts: &[&[u8]]) -> Result<Extent> {
         let size_bytes = parts.iter().map(|part| part.len()).sum();
         if size_bytes > MAX_RECORD_BYTES {
@@ -156,8 +187,9 @@ impl SegmentWriter {
         };
         let header = encode_record_header(self.marker, extent);
         let slices = [&[&header[..]], parts].concat();
-        track_sync(&self.path, || {
-            self.file.write_parts_at(&slices, self.end_offset)
+        track_sync(&self.path, || match &mut self.direct_writer {
+            Some(writer) => (slices.iter()).try_for_each(|slice| writer.append_bytes(slice)),
+            None => self.file.write_parts_at(&slices, self.end_offset),
         })
         .with_path("write", &self.path)?;
         self.end_offset += RECORD_HEADER_BYTES + u64::from(extent.length);

@@ -42,7 +42,7 @@ pub(super) fn run_writer(
 ) -> Result<()> {
     let mut has_new_entries = false;
     let mut last_checkpoint = Instant::now();
-    let mut unsynced = Vec::new();
+    let (mut tokens, mut batches) = (Vec::new(), Vec::new());
     loop {
         let mut group_bytes = 0;
         let first_job = jobs.pop_with_timeout(STOP_CHECK_INTERVAL);
@@ -50,9 +50,9 @@ pub(super) fn run_writer(
         for job in first_job.into_iter().chain(jobs.drain_items()) {
             match job {
                 WriteJob::Append(token, batch) => {
-                    unsynced.push(Input::Synced(token, writer.append_batch(&batch)?));
                     group_bytes += batch.get_bytes().len();
-                    context.log.cache_batch(batch, now);
+                    tokens.push(token);
+                    batches.push(batch);
                 }
                 WriteJob::Indexed(block) => {
                     indexed = block;
@@ -75,16 +75,20 @@ pub(super) fn run_writer(
                 break;
             }
         }
+        let locations = writer.append_batches(&batches)?;
         writer.sync_batches()?;
-        if !unsynced.is_empty() {
+        for batch in batches.drain(..) {
+            context.log.cache_batch(batch, now);
+        }
+        if !tokens.is_empty() {
             context
                 .status
                 .stages
                 .record_latency(Stage::BatchSync, now.elapsed());
         }
-        unsynced
-            .drain(..)
-            .try_for_each(|completion| completions.try_push(completion, 0))?;
+        for (token, location) in tokens.drain(..).zip(locations) {
+            completions.try_push(Input::Synced(token, location), 0)?;
+        }
 
         let is_stopping = context.is_stopping();
         // The reindexer adds entries without a job.

@@ -27,6 +27,8 @@ pub enum OpenMode {
     ReadDirect,
     /// An existing file, writable.
     Write,
+    /// Like `Write`, bypassing the page cache, with the alignment of `ReadDirect`.
+    WriteDirect,
     /// Like `Write`, but an absent file is created.
     WriteOrCreate,
     /// Like `WriteOrCreate`, but an existing file is truncated.

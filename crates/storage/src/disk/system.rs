@@ -56,6 +56,7 @@ impl Disk for SystemDisk {
             OpenMode::Read => OFlags::RDONLY,
             OpenMode::ReadDirect => OFlags::RDONLY | OFlags::DIRECT,
             OpenMode::Write => OFlags::RDWR,
+            OpenMode::WriteDirect => OFlags::RDWR | OFlags::DIRECT,
             OpenMode::WriteOrCreate => OFlags::RDWR | OFlags::CREATE,
             OpenMode::Truncate => OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
         };

@@ -248,3 +248,49 @@ fn a_checksummed_file_with_a_bad_sector_is_corrupt() {
     let error = read_checksummed::<u64>("/proc/self/mem", 1).unwrap_err();
     assert!(error.is_corruption(), "{error}");
 }
+
+/// The first group ends at each offset near a page boundary, and the second exceeds the write buffer.
+#[test]
+fn padding_of_a_group_is_no_damage_and_is_removed() {
+    for first_bytes in (4_030..4_070).chain([0]) {
+        let (directory, copy) = (StoreDirectory::new(), StoreDirectory::new());
+        let payloads = [first_bytes, 3, 2_500_000, 70].map(|size| vec![size as u8 | 1; size]);
+        let (mut log, ..) = open_log(directory.path(), 4 << 20);
+        for range in [0..1, 1..3, 3..4] {
+            let group = &payloads[range.clone()];
+            let locations = log.append_group(group.iter().map(Vec::as_slice)).unwrap();
+            for (location, payload) in locations.into_iter().zip(group) {
+                assert!(log.get_reader().read_record(location).unwrap() == *payload);
+            }
+            let reader = log.get_reader();
+            let damage = reader.scan_records(Position::START, |_, _| Ok(()));
+            assert_eq!(damage.unwrap(), []);
+        }
+        // The copy is what a killed process leaves.
+        let path = get_segment_path(directory.path(), 0);
+        fs::copy(&path, get_segment_path(copy.path(), 0)).unwrap();
+        let end_offset = u64::from(log.get_end().offset);
+        drop(log);
+        assert_eq!(get_file_bytes(&path), end_offset);
+
+        let (mut log, actual, damage) = open_log(copy.path(), 4 << 20);
+        assert!(actual == payloads && damage.is_empty(), "{damage:?}");
+        log.append_group([&b"resumed"[..]]).unwrap();
+        drop(log);
+        let (_, actual, damage) = open_log(copy.path(), 4 << 20);
+        assert!(actual[..4] == payloads && actual[4..] == [b"resumed"] && damage.is_empty());
+    }
+}
+
+#[test]
+fn segment_that_is_sealed_within_a_group_has_no_padding() {
+    let directory = StoreDirectory::new();
+    let payloads = [1, 2, 3].map(|byte| vec![byte; 5_000]);
+    let (mut log, ..) = open_log(directory.path(), 8_000);
+    let locations = (log.append_group(payloads.iter().map(Vec::as_slice))).unwrap();
+    assert_eq!(locations[2].position.segment, 1);
+    assert_eq!(
+        get_file_bytes(&get_segment_path(directory.path(), 0)),
+        get_end_offset(&locations[1]) as u64
+    );
+}

@@ -64,7 +64,7 @@ impl Disk for MemoryDisk {
             disk: self.clone(),
             inode,
             generation: state.generation,
-            is_writable: may_create || mode == OpenMode::Write,
+            is_writable: may_create || matches!(mode, OpenMode::Write | OpenMode::WriteDirect),
         }))
     }
 
