@@ -366,7 +366,7 @@ impl Driver {
                 let heap_bytes = batch.get_memory_bytes();
                 pipeline
                     .writes
-                    .try_push(WriteJob::Append(token, batch), heap_bytes)?;
+                    .try_push(WriteJob::Append(vec![(token, batch)]), heap_bytes)?;
             }
             Action::Read(request) => pipeline.reads.try_push(request, 0)?,
             Action::Assembled(header, batches) => self.publish_block(header, &batches)?,

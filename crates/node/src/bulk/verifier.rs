@@ -117,16 +117,21 @@ impl Verifier {
     fn authenticate_jobs(&self, context: &BulkContext, jobs: Vec<ReceivedBatch>) -> Result<()> {
         let (jobs, arrival_times): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
         let batches = authenticate_batches(&context.get_committee(), &jobs);
+        let (mut entries, mut heap_bytes) = (Vec::new(), 0);
         for ((job, received_at), batch) in jobs.iter().zip(arrival_times).zip(batches) {
             match batch {
-                Some(batch) => self.writes.try_push(
-                    WriteJob::Append(job.token, Arc::new(batch)),
-                    job.bytes.len(),
-                )?,
+                Some(batch) => {
+                    heap_bytes += job.bytes.len();
+                    entries.push((job.token, Arc::new(batch)));
+                }
                 None => self.completions.try_push(Input::Rejected(job.token), 0)?,
             }
             let stages = &context.status.stages;
             stages.record_latency(Stage::Verification, received_at.elapsed());
+        }
+        if !entries.is_empty() {
+            self.writes
+                .try_push(WriteJob::Append(entries), heap_bytes)?;
         }
         Ok(())
     }

@@ -20,7 +20,8 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_GROUP_BYTES: usize = 8 << 20;
 
 pub(super) enum WriteJob {
-    Append(BatchToken, Arc<Batch>),
+    /// The batches of one job share a sync.
+    Append(Vec<(BatchToken, Arc<Batch>)>),
     Indexed(IndexedBlock),
     Repaired(BatchId, Location),
     Fork(Box<[SignedBatchHeader; 2]>),
@@ -49,10 +50,12 @@ pub(super) fn run_writer(
         let now = Instant::now();
         for job in first_job.into_iter().chain(jobs.drain_items()) {
             match job {
-                WriteJob::Append(token, batch) => {
-                    group_bytes += batch.get_bytes().len();
-                    tokens.push(token);
-                    batches.push(batch);
+                WriteJob::Append(entries) => {
+                    for (token, batch) in entries {
+                        group_bytes += batch.get_bytes().len();
+                        tokens.push(token);
+                        batches.push(batch);
+                    }
                 }
                 WriteJob::Indexed(block) => {
                     indexed = block;
