@@ -85,6 +85,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 ## Storage
 
 - [How batches reach the disk](segment-writes.md)
+- [The cost of a batch from socket to disk](bulk-data-path.md)
 - [The manifest, and the disk behind a trait](manifest.md)
 - [Moving the log to an object store](tiering.md)
 - [Object stores in a recovery, and as evidence of an old disk](stores-in-a-recovery.md)

@@ -24,7 +24,7 @@ A C program wrote 16 batches of 24 KB every 5 ms and called `fdatasync`, 400 tim
 
 **Wrong guesses.** Preallocation was expected to matter most; it saves 0.1 ms. Starting write-back early saves nothing.
 
-**Decision.** Batches use plain appends. `O_DIRECT` saves 0.6 ms of a 200 ms budget and 0.09 core, but it needs a copy into
+**Decision,** [reversed for 0.7.0](bulk-data-path.md). Batches use plain appends. `O_DIRECT` saves 0.6 ms of a 200 ms budget and 0.09 core, but it needs a copy into
 aligned buffers (not included above), padding per group, and a disk read for every batch that a lagging peer asks for.
 Zero-filling doubles the bytes written. Preallocating also costs memory when 64 validators share one tmpfs. Only the C
 program tried these; none was built into the store.

@@ -70,7 +70,7 @@ pub struct NodeConfig {
     pub max_api_connections: usize,
     /// The request and response buffers of all client connections. Above it, the largest are closed.
     pub api_buffer_mib: usize,
-    /// How long received batches are pooled, so that their signatures are verified together.
+    /// How long received batches are pooled, so that they share a verification of signatures and a sync.
     pub verification_pool_us: u64,
     /// The most blocks between two state snapshots. Under load, the transaction count triggers one sooner.
     pub snapshot_interval_blocks: u64,
@@ -117,7 +117,7 @@ impl Default for NodeConfig {
             min_free_disk_mib: None,
             max_api_connections: 50_000,
             api_buffer_mib: 1_024,
-            verification_pool_us: 2_000,
+            verification_pool_us: 3_000,
             snapshot_interval_blocks: 4_096,
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
             hop_ms: None,

@@ -13,7 +13,7 @@ use crate::files::evict_file;
 use crate::manifest::StoreEdit;
 use crate::record_log::Position;
 
-/// Sealed segments that stay in the page cache for slightly lagging readers.
+/// Sealed segments whose pages stay in the page cache once a slightly lagging reader has loaded them.
 const CACHED_SEGMENT_COUNT: u32 = 2;
 
 /// On a slow disk a newer checkpoint replaces the one that waits. Dropping it waits for the last one.
