@@ -238,6 +238,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::encoder::ChunkEncoder;
     use crate::frame::Frame;
     use crate::send_queue::SendQueue;
 
@@ -274,16 +275,21 @@ mod tests {
 
     #[test]
     fn live_frame_overtakes_a_partly_sent_frame() {
-        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT], CHAIN_ID);
+        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT]);
+        let mut encoder = ChunkEncoder::new(CHAIN_ID);
         let mut stream = Vec::new();
         let history = build_frame(Priority::CatchUp, MAX_FRAME_BYTES, 5);
         queue
             .push_frame(Priority::CatchUp, history.clone())
             .unwrap();
-        queue.encode_chunks(Priority::CatchUp, 1, |part| stream.extend_from_slice(part));
+        queue.encode_chunks(Priority::CatchUp, 1, &mut encoder, |part| {
+            stream.extend_from_slice(part)
+        });
         queue.push_frame(Priority::Live, Frame::default()).unwrap();
-        queue.encode_chunks(Priority::Live, 1, |part| stream.extend_from_slice(part));
-        queue.encode_chunks(Priority::CatchUp, usize::MAX, |part| {
+        queue.encode_chunks(Priority::Live, 1, &mut encoder, |part| {
+            stream.extend_from_slice(part)
+        });
+        queue.encode_chunks(Priority::CatchUp, usize::MAX, &mut encoder, |part| {
             stream.extend_from_slice(part)
         });
         assert_eq!(
@@ -334,11 +340,13 @@ mod tests {
     }
 
     fn encode_frame(frame: Frame) -> Vec<u8> {
-        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT], CHAIN_ID);
+        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT]);
+        let mut encoder = ChunkEncoder::new(CHAIN_ID);
         let mut stream = Vec::new();
         queue.push_frame(Priority::Live, frame).unwrap();
-        let byte_count =
-            queue.encode_chunks(Priority::Live, usize::MAX, |part| stream.extend(part));
+        let byte_count = queue.encode_chunks(Priority::Live, usize::MAX, &mut encoder, |part| {
+            stream.extend(part)
+        });
         assert_eq!(byte_count, stream.len());
         stream
     }
@@ -384,7 +392,8 @@ mod tests {
             ),
             read_bytes in 1..70_000usize,
         ) {
-            let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT], CHAIN_ID);
+            let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT]);
+            let mut encoder = ChunkEncoder::new(CHAIN_ID);
             let mut stream = Vec::new();
             let mut expected = Vec::new();
             for (priority_index, size_bytes, head_bytes, budget_bytes) in steps {
@@ -392,10 +401,10 @@ mod tests {
                 let frame = build_frame(priority, size_bytes, head_bytes);
                 expected.push(frame.to_bytes());
                 queue.push_frame(priority, frame).unwrap();
-                queue.encode_chunks(priority, budget_bytes, |part| stream.extend(part));
+                queue.encode_chunks(priority, budget_bytes, &mut encoder, |part| stream.extend(part));
             }
             for priority in Priority::ALL {
-                queue.encode_chunks(priority, usize::MAX, |part| stream.extend(part));
+                queue.encode_chunks(priority, usize::MAX, &mut encoder, |part| stream.extend(part));
             }
             let mut received = decode_stream(&stream, read_bytes).unwrap();
             received.sort_by_key(|message| message[0]);

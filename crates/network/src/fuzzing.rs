@@ -7,6 +7,7 @@ use vatrena_types::Digest;
 use crate::MeshConfig;
 use crate::clock::Clock;
 use crate::decoder::{DecodeError, Decoded, Decoder};
+use crate::encoder::ChunkEncoder;
 use crate::frame::{Frame, MAX_CHUNK_BYTES, PRIORITY_COUNT, Priority};
 use crate::preface::{PREFACE_BYTES, check_preface, decode_verdict, encode_protocol_name};
 use crate::probe::Prober;
@@ -53,14 +54,14 @@ pub fn check_round_trip(head: &[u8], body: &[u8], read_bytes: usize) {
         head: head.to_vec().into(),
         body: body.to_vec().into(),
     };
-    let (mut queue, mut stream) = (
-        SendQueue::new([usize::MAX; PRIORITY_COUNT], Digest::ZERO),
-        Vec::new(),
-    );
+    let (mut queue, mut stream) = (SendQueue::new([usize::MAX; PRIORITY_COUNT]), Vec::new());
     queue
         .push_frame(Priority::Live, frame)
         .expect("the queue is empty");
-    queue.encode_chunks(Priority::Live, usize::MAX, |part| stream.extend(part));
+    let mut encoder = ChunkEncoder::new(Digest::ZERO);
+    queue.encode_chunks(Priority::Live, usize::MAX, &mut encoder, |part| {
+        stream.extend(part)
+    });
     assert_eq!(
         decode_stream(&stream, read_bytes),
         (vec![Decoded::Frame([head, body].concat().into())], None)

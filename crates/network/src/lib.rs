@@ -22,6 +22,7 @@ mod config;
 mod connection;
 mod connector;
 mod decoder;
+mod encoder;
 mod error;
 mod flow_relay;
 mod frame;

@@ -2,11 +2,9 @@
 
 use std::collections::VecDeque;
 
-use memchr::memmem::Finder;
-use vatrena_types::Digest;
-
+use crate::encoder::ChunkEncoder;
 use crate::error::SendError;
-use crate::frame::{ChunkHeader, Frame, MAX_CHUNK_BYTES, MIN_RUN_BYTES, PRIORITY_COUNT, Priority};
+use crate::frame::{Frame, MAX_CHUNK_BYTES, PRIORITY_COUNT, Priority};
 
 /// Memory that a queued frame occupies besides its content.
 const FRAME_OVERHEAD_BYTES: usize = size_of::<Frame>();
@@ -23,15 +21,13 @@ struct PriorityQueue {
 pub(crate) struct SendQueue {
     queues: [PriorityQueue; PRIORITY_COUNT],
     capacity_bytes: [usize; PRIORITY_COUNT],
-    chain_id_finder: Finder<'static>,
 }
 
 impl SendQueue {
-    pub(crate) fn new(capacity_bytes: [usize; PRIORITY_COUNT], chain_id: Digest) -> Self {
+    pub(crate) fn new(capacity_bytes: [usize; PRIORITY_COUNT]) -> Self {
         Self {
             queues: Default::default(),
             capacity_bytes,
-            chain_id_finder: Finder::new(&chain_id.0).into_owned(),
         }
     }
 
@@ -64,6 +60,7 @@ impl SendQueue {
         &mut self,
         priority: Priority,
         budget_bytes: usize,
+        encoder: &mut ChunkEncoder,
         mut write: impl FnMut(&[u8]),
     ) -> usize {
         let queue = &mut self.queues[priority as usize];
@@ -74,44 +71,9 @@ impl SendQueue {
             let frame_bytes = frame.get_size_bytes();
             let start = queue.encoded_bytes;
             let end = frame_bytes.min(start + MAX_CHUNK_BYTES);
-            let head_bytes = frame.head.len();
-            let mut head = &frame.head[start.min(head_bytes)..end.min(head_bytes)];
-            let mut body =
-                &frame.body[start.saturating_sub(head_bytes)..end.saturating_sub(head_bytes)];
-            let find_chain_id = |bytes: &[u8]| {
-                Some(MIN_RUN_BYTES + self.chain_id_finder.find(bytes.get(MIN_RUN_BYTES..)?)?)
-            };
-            let mut run_end = find_chain_id(body);
-            let is_packed = run_end.is_some();
-            let header = match start {
-                0 => ChunkHeader::Start {
-                    priority,
-                    frame_bytes,
-                    is_packed,
-                },
-                _ => ChunkHeader::Continuation {
-                    priority,
-                    is_packed,
-                },
-            };
-            let mut write_piece = |piece: &[u8]| {
-                total_bytes += piece.len();
-                write(piece);
-            };
-            write_piece(&header.encode());
-            loop {
-                let run = &body[..run_end.unwrap_or(body.len())];
-                if is_packed {
-                    write_piece(&((head.len() + run.len()) as u16).to_le_bytes());
-                }
-                write_piece(std::mem::take(&mut head));
-                write_piece(run);
-                if run_end.is_none() {
-                    break;
-                }
-                body = &body[run.len() + size_of::<Digest>()..];
-                run_end = find_chain_id(body);
-            }
+            let chunk = encoder.encode_chunk(priority, frame, start..end);
+            total_bytes += chunk.len();
+            write(chunk);
 
             queue.queued_bytes -= end - start;
             queue.encoded_bytes = end;
