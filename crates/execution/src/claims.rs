@@ -71,15 +71,15 @@ impl BlockClaims {
         }
     }
 
-    /// Iterates over the entries of `transaction`, which has consumed its claims at `ordinal` of the block.
+    /// Appends the entries of `transaction`, which has consumed its claims at `ordinal` of the block, to `output`.
     #[inline]
-    pub fn iter_entries(
+    pub fn append_entries(
         &self,
         transaction: &Transaction,
         payer: AccountIndex,
-        outcome: Outcome,
-        ordinal: u32,
-    ) -> impl Iterator<Item = Entry> {
+        (outcome, ordinal): (Outcome, u32),
+        output: &mut Vec<Entry>,
+    ) {
         let position = Position {
             height: self.height,
             ordinal,
@@ -95,18 +95,19 @@ impl BlockClaims {
             .get_followed_payment()
             .filter(|_| outcome == Outcome::Settled)
             .map(|(kind, original_id)| Key::from_id(kind.compute_digest(original_id)));
-        let aliases = match self.rules.has_version_3() {
-            true => transaction.list_alias_digests(),
-            false => Vec::new(),
-        };
-        Key::iter_consumed(transaction, payer)
-            .chain(aliases.into_iter().map(Key::from_id))
-            .chain(identity_key.or(follow_up_key))
-            .map(move |key| Entry {
+        let mut append_key = |key| {
+            output.push(Entry {
                 key,
                 position,
                 last_day,
             })
+        };
+        Key::iter_consumed(transaction, payer).for_each(&mut append_key);
+        if self.rules.has_version_3() {
+            let aliases = transaction.list_alias_digests().into_iter();
+            aliases.map(Key::from_id).for_each(&mut append_key);
+        }
+        (identity_key.or(follow_up_key).into_iter()).for_each(append_key);
     }
 }
 

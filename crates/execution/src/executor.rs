@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
-use vatrena_ledger::{AccountState, BlockResults, CheckpointSchedule, UsedIds};
+use vatrena_ledger::{AccountState, BlockResults, CheckpointSchedule, Lookahead, UsedIds};
 use vatrena_replica::{
     certification::{Input, MAX_BACKLOG_BLOCKS},
     routing::{BulkInput, ControlInput},
@@ -118,7 +118,7 @@ pub fn start_thread(
                 .ledger
                 .write()
                 .begin_block(chunk.block.height, chunk.block.timestamp_ms);
-            // A batch that has left the cache is then freed right after its execution, while it is in the CPU's cache.
+            // A batch that has left the cache is then freed right after its execution.
             drop(chunk.batches);
             for check in &chunk.signature_checks {
                 let Some(batches) = receive_item(context, check) else {
@@ -192,7 +192,10 @@ impl Executor {
     ) {
         let membership = self.context.membership.get_value();
         let claims = BlockClaims::from_header(&membership.genesis, block);
-        let mut batches = batches.into_iter();
+        let transactions =
+            (batches.iter()).flat_map(|checked| checked.get_batch().get_transactions());
+        let mut lookahead = Lookahead::new(transactions);
+        let mut batches = batches.iter();
         while batches.len() > 0 {
             let (mut ledger, mut locked_count) = (self.shared.ledger.write(), 0);
             let mut executed = Vec::new();
@@ -203,7 +206,7 @@ impl Executor {
                 let outcomes =
                     (certified_outcomes.split_off(..transactions.len())).unwrap_or_default();
                 let executions = checked.execute_transactions(
-                    &mut ledger,
+                    (&mut ledger, &mut lookahead),
                     outcomes,
                     block.timestamp_ms,
                     &mut self.used_ids,
@@ -217,14 +220,14 @@ impl Executor {
                 );
                 (self.postings).add_executions(&ledger, transactions, &executions);
                 locked_count += transactions.len();
-                executed.push((checked.into_batch(), executions));
+                executed.push((checked.get_batch(), executions));
             }
             drop(ledger);
             for (batch, executions) in executed {
                 (self.sampler).add_batch(batch.get_transactions(), &executions);
                 // Clients of this validator expect a proof for every transaction of its own lane.
                 let keeps_tree = membership.member == Some(batch.get_id().lane);
-                (self.result_builder).add_batch(&claims, &batch, &executions, keeps_tree);
+                (self.result_builder).add_batch(&claims, batch, &executions, keeps_tree);
             }
         }
     }
@@ -243,13 +246,13 @@ impl Executor {
     }
 
     fn publish_block(&mut self, block: BlockHeader, results: BlockResults) -> Result<()> {
-        let builder = std::mem::take(&mut self.result_builder);
-        (self.shared.index).insert_block(block.height, &builder.index_entries);
+        (self.shared.index).insert_block(block.height, &self.result_builder.index_entries);
         (self.shared.feed_index).insert_block(block.height, std::mem::take(&mut self.postings));
         (self.shared.executed_height).store(block.height.0, Ordering::Release);
         self.used_ids.clear_ids();
         self.has_skipped_search = false;
-        let transaction_count = u64::from(builder.transaction_count);
+        let transaction_count = u64::from(self.result_builder.transaction_count);
+        self.result_builder.clear_block();
         self.total_transaction_count += transaction_count;
         self.context
             .executed_height
@@ -282,13 +285,17 @@ impl Executor {
         if is_checkpoint {
             // The copy takes milliseconds, during which the API screens payments against the ledger.
             let indexes = self.shared.ledger.write().end_checkpoint();
-            let changes = self.shared.ledger.read().copy_accounts(&indexes);
+            let ledger = self.shared.ledger.read();
+            let changes = ledger.copy_accounts(&indexes);
+            let has_pages = ledger.count_accounts() < ledger.get_accounts().len();
+            drop(ledger);
+            let page_bytes: usize = match has_pages {
+                true => changes.iter().map(|(_, leaf)| leaf.get_page_bytes()).sum(),
+                false => 0,
+            };
             // The block cannot be complete before its state is hashed, so it is still the newest entry.
             if let Some(size_bytes) = self.shared.backlog.0.lock().back_mut() {
-                *size_bytes += changes
-                    .iter()
-                    .map(|(_, leaf)| BYTES_PER_CHANGE + 2 * leaf.get_page_bytes())
-                    .sum::<usize>();
+                *size_bytes += changes.len() * BYTES_PER_CHANGE + 2 * page_bytes;
             }
             self.shared
                 .unhashed_checkpoint_count

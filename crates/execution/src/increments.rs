@@ -44,9 +44,7 @@ pub struct IncrementScheduler {
 impl IncrementScheduler {
     /// Call it with the versions of each checkpoint that the ledger releases.
     pub fn add_checkpoint(&mut self, versions: &AccountVersions) {
-        for &(index, extent) in versions.get_extents() {
-            self.changes.add_change(index, extent);
-        }
+        versions.record_extents(&mut self.changes);
     }
 
     /// Ends an increment at the ledger's retained state if one is due and none waits for the writer. `transaction_count`

@@ -161,7 +161,7 @@ fn read_entries(
                         body.payer
                     )
                 })?;
-                entries.extend(claims.iter_entries(transaction, account, *outcome, ordinal));
+                claims.append_entries(transaction, account, (*outcome, ordinal), &mut entries);
             }
             ordinal += 1;
         }

@@ -26,8 +26,6 @@ pub const CHUNK_BYTES: usize = 2 << 20;
 const MAX_QUEUED_CHUNKS: usize = 32;
 /// A search mostly waits for its slowest read, so those of several chunks overlap.
 const SEARCH_THREAD_COUNT: usize = 4;
-/// A block this far below the assembled height is decoded in parallel. A recent one is in the cache.
-const PREFETCH_BLOCK_COUNT: u64 = 4;
 /// How often to look for a header or a batch that is being repaired.
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -61,14 +59,20 @@ pub fn start_thread(
     let workers = Workers {
         searches: start_search_threads(context, shared)?,
         checker,
-        prefetcher: Prefetcher::start_threads(context)?,
     };
+    let mut prefetcher = Prefetcher::start_threads(context)?;
     let shared = shared.clone();
     context.spawn_responsive_thread("execution-read", move |context| {
         let mut height = first_height;
         while !context.is_stopping() {
             if context.log.wait_for_height(height, STOP_CHECK_INTERVAL) >= height {
-                if !send_block(context, &shared, height, &workers, &sender)? {
+                if !send_block(
+                    context,
+                    &shared,
+                    height,
+                    (&workers, &mut prefetcher),
+                    &sender,
+                )? {
                     break;
                 }
                 height += 1;
@@ -82,7 +86,6 @@ pub fn start_thread(
 struct Workers {
     searches: Sender<SearchRequest>,
     checker: Arc<SignatureChecker>,
-    prefetcher: Prefetcher,
 }
 
 type SearchRequest = (IdSearch, Sender<IdSearch>);
@@ -113,7 +116,7 @@ fn send_block(
     context: &ExecutionContext,
     shared: &Shared,
     height: Height,
-    workers: &Workers,
+    (workers, prefetcher): (&Workers, &mut Prefetcher),
     sender: &Sender<Chunk>,
 ) -> Result<bool> {
     let read_header = || {
@@ -170,17 +173,14 @@ fn send_block(
         Ok(sender.send(chunk).is_ok())
     };
     let (mut batches, mut size_bytes) = (Vec::new(), 0);
-    // Handing a cached batch to another thread and back would only add two waits for a core.
-    let needs_prefetch = context.log.get_assembled_height() >= height + PREFETCH_BLOCK_COUNT
-        && !(header.iter_batches()).all(|position| context.log.is_cached(position));
-    let mut prefetched = needs_prefetch.then(|| workers.prefetcher.iter_batches(&header));
+    prefetcher.begin_block(&header);
     let mut previous_id = None;
     for (lane, lane_height) in header.iter_batches() {
         let read_batch = || match context.log.read_required_batch(lane, lane_height) {
             Err(LogError::Unavailable { .. }) => Ok(None),
             result => Ok(Some(result?)),
         };
-        let batch = match prefetched.as_mut().and_then(Iterator::next).flatten() {
+        let batch = match prefetcher.take_batch((lane, lane_height)) {
             Some(batch) => Some(batch),
             None => wait_for_data(context, read_batch)?,
         };

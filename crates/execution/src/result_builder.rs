@@ -9,6 +9,9 @@ use vatrena_types::{Batch, BlockHeader, Resolution, Rules};
 
 use crate::claims::{BlockClaims, iter_block_entries};
 
+/// The memory of a larger block is freed.
+const MAX_KEPT_ENTRY_COUNT: usize = 65_536;
+
 /// The results of the block in progress.
 #[derive(Default)]
 pub struct ResultBuilder {
@@ -27,18 +30,20 @@ impl ResultBuilder {
     ) {
         for (transaction, execution) in batch.get_transactions().iter().zip(executions) {
             if let Some(account) = execution.consumer {
-                let entries = claims.iter_entries(
-                    transaction,
-                    account,
-                    execution.outcome,
-                    self.transaction_count,
-                );
-                entries.for_each(|entry| self.index_entries.push(entry));
+                let result = (execution.outcome, self.transaction_count);
+                claims.append_entries(transaction, account, result, &mut self.index_entries);
             }
             self.transaction_count += 1;
         }
         let outcomes = executions.iter().map(|execution| execution.outcome);
         (self.batches).push(BatchResults::new(batch, outcomes.collect(), keeps_tree));
+    }
+
+    /// Starts the next block.
+    pub fn clear_block(&mut self) {
+        self.index_entries.clear();
+        self.index_entries.shrink_to(MAX_KEPT_ENTRY_COUNT);
+        self.transaction_count = 0;
     }
 
     /// Completes `index_entries` too.

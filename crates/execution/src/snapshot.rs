@@ -4,7 +4,7 @@
 //! never in memory as a whole.
 
 use std::{
-    collections::BTreeMap,
+    borrow::Cow,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -13,7 +13,9 @@ use std::{
 
 use anyhow::Result;
 use crossbeam_channel::Sender;
-use vatrena_ledger::{AccountIndex, AccountState, AccountVersions, Ledger, MAX_CHUNK_ACCOUNTS};
+use vatrena_ledger::{
+    AccountIndex, AccountState, AccountVersions, ChangedExtents, Ledger, MAX_CHUNK_ACCOUNTS,
+};
 use vatrena_storage::{
     SnapshotEncoder,
     disk::DiskPath,
@@ -37,17 +39,21 @@ const MIN_WRITE_BYTES: usize = 512 << 10;
 pub struct SnapshotVersions {
     account_count: u32,
     /// By chunk; `None` once that is written. It is empty between two snapshots.
-    chunks: Vec<Option<BTreeMap<AccountIndex, AccountState>>>,
+    chunks: Vec<Option<AccountVersions>>,
+    extents: ChangedExtents,
 }
 
 impl SnapshotVersions {
     /// Starts at the ledger's retained state, which has `account_count` accounts.
     fn new(account_count: u32) -> Self {
-        let chunks =
-            vec![Some(BTreeMap::new()); account_count.div_ceil(MAX_CHUNK_ACCOUNTS) as usize];
+        let chunks = vec![
+            Some(AccountVersions::default());
+            account_count.div_ceil(MAX_CHUNK_ACCOUNTS) as usize
+        ];
         Self {
             account_count,
             chunks,
+            extents: ChangedExtents::default(),
         }
     }
 
@@ -56,24 +62,16 @@ impl SnapshotVersions {
         let end = self
             .account_count
             .min(first_index.saturating_add(MAX_CHUNK_ACCOUNTS));
-        let mut accounts = ledger.copy_retained_accounts(first_index..end);
-        let earlier_accounts = self.chunks[(first_index / MAX_CHUNK_ACCOUNTS) as usize].take();
-        for (index, account) in earlier_accounts
-            .into_iter()
-            .flatten()
-            .filter(|(index, _)| *index < end)
-        {
-            accounts[(index - first_index) as usize] = account;
-        }
-        accounts
+        let versions = self.chunks[(first_index / MAX_CHUNK_ACCOUNTS) as usize].take();
+        let indexes = Vec::from_iter(first_index..end);
+        let accounts = ledger.iter_retained_accounts(&indexes, versions.as_ref());
+        accounts.map(Cow::into_owned).collect()
     }
 
     /// Call it with the versions of each checkpoint that the ledger releases.
-    pub fn retain_versions(&mut self, versions: AccountVersions) {
-        for (index, account) in versions.into_versions() {
-            if let Some(Some(chunk)) = self.chunks.get_mut((index / MAX_CHUNK_ACCOUNTS) as usize) {
-                chunk.entry(index).or_insert(account);
-            }
+    pub fn retain_versions(&mut self, versions: &AccountVersions) {
+        if !self.chunks.is_empty() {
+            versions.merge_into((&mut self.chunks, MAX_CHUNK_ACCOUNTS), &mut self.extents);
         }
     }
 }
@@ -311,7 +309,7 @@ mod tests {
                 );
                 ledger.end_checkpoint();
                 if is_released {
-                    versions.retain_versions(ledger.release_checkpoint());
+                    versions.retain_versions(&ledger.release_checkpoint());
                 }
             }
             change_accounts(&mut ledger, &[first_index + 2]);

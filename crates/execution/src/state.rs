@@ -84,7 +84,7 @@ impl CertifiedState {
 
     /// Returns `None` if the account did not exist at the checkpoint.
     pub fn copy_account(&self, ledger: &Ledger, index: AccountIndex) -> Option<AccountState> {
-        (index < self.count_accounts()).then(|| ledger.get_retained_account(index).clone())
+        (index < self.count_accounts()).then(|| ledger.copy_retained_account(index))
     }
 }
 
@@ -142,7 +142,7 @@ impl Shared {
         self.certified_state_height
             .send_replace(certificate.statement.height);
         increments.add_checkpoint(&versions);
-        snapshot_versions.retain_versions(versions);
+        snapshot_versions.retain_versions(&versions);
         drop(undo);
     }
 }

@@ -15,14 +15,26 @@ pub enum Extent {
     Account = 3,
 }
 
+impl Extent {
+    #[inline]
+    fn from_bits(bits: u64) -> Option<Self> {
+        [
+            None,
+            Some(Self::Balance),
+            Some(Self::Sequences),
+            Some(Self::Account),
+        ][(bits & EXTENT_MASK) as usize]
+    }
+}
+
 /// The largest extent of each changed account. Takes two bits per account.
 #[derive(Debug, Clone, Default)]
 pub struct ChangedExtents(Vec<u64>);
 
 impl ChangedExtents {
-    /// Returns whether this is the first change of the account at `index`.
+    /// Returns the previous extent of the account at `index`.
     #[inline]
-    pub fn add_change(&mut self, index: AccountIndex, extent: Extent) -> bool {
+    pub fn add_change(&mut self, index: AccountIndex, extent: Extent) -> Option<Extent> {
         let word_index = index as usize / ACCOUNTS_PER_WORD;
         if word_index >= self.0.len() {
             self.0.resize(word_index + 1, 0);
@@ -30,7 +42,14 @@ impl ChangedExtents {
         let shift = 2 * (index as usize % ACCOUNTS_PER_WORD);
         let previous = self.0[word_index] >> shift & EXTENT_MASK;
         self.0[word_index] ^= (previous ^ previous.max(extent as u64)) << shift;
-        previous == 0
+        Extent::from_bits(previous)
+    }
+
+    /// Removes all changes, given the `indexes` of all changed accounts.
+    pub(crate) fn clear_changes(&mut self, indexes: &[AccountIndex]) {
+        for &index in indexes {
+            self.0[index as usize / ACCOUNTS_PER_WORD] = 0;
+        }
     }
 
     #[inline]
@@ -45,11 +64,7 @@ impl ChangedExtents {
         for (word_index, word) in self.0.iter_mut().enumerate() {
             while *word != 0 {
                 let offset = word.trailing_zeros() / 2;
-                let extent = match *word >> (2 * offset) & EXTENT_MASK {
-                    1 => Extent::Balance,
-                    2 => Extent::Sequences,
-                    _ => Extent::Account,
-                };
+                let extent = Extent::from_bits(*word >> (2 * offset)).expect("a bit is set");
                 changes.push(((word_index * ACCOUNTS_PER_WORD) as u32 + offset, extent));
                 *word &= !(EXTENT_MASK << (2 * offset));
             }
@@ -74,7 +89,7 @@ mod tests {
             let (mut extents, mut expected) = (ChangedExtents::default(), BTreeMap::new());
             for (index, rank) in changes {
                 let extent = [Extent::Balance, Extent::Sequences, Extent::Account][rank];
-                prop_assert_eq!(extents.add_change(index, extent), !expected.contains_key(&index));
+                prop_assert_eq!(extents.add_change(index, extent), expected.get(&index).copied());
                 let largest = expected.entry(index).or_insert(extent);
                 *largest = extent.max(*largest);
             }

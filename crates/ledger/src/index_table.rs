@@ -7,6 +7,10 @@ use vatrena_types::prefetch_value;
 
 /// No vector has this index, since its length would not fit a `u32`.
 const EMPTY_INDEX: u32 = u32::MAX;
+const EMPTY_SLOT: Slot = Slot {
+    tag: 0,
+    index: EMPTY_INDEX,
+};
 const MIN_SLOT_COUNT: usize = 8;
 
 #[derive(Debug, Clone, Copy)]
@@ -18,7 +22,7 @@ struct Slot {
 
 /// Uses linear probing, and is at most three quarters full. The hashes must be keyed with a secret.
 #[derive(Debug, Clone, Default)]
-pub struct IndexTable {
+pub(crate) struct IndexTable {
     slots: Vec<Slot>,
     index_count: usize,
 }
@@ -38,13 +42,14 @@ impl IndexTable {
         }
     }
 
+    pub fn clear_indexes(&mut self) {
+        self.slots.fill(EMPTY_SLOT);
+        self.index_count = 0;
+    }
+
     #[cold]
     fn grow_slots(&mut self, min_slot_count: usize) {
-        let empty = Slot {
-            tag: 0,
-            index: EMPTY_INDEX,
-        };
-        let slots = vec![empty; min_slot_count.max(self.slots.len() * 3 / 2)];
+        let slots = vec![EMPTY_SLOT; min_slot_count.max(self.slots.len() * 3 / 2)];
         for slot in std::mem::replace(&mut self.slots, slots) {
             if slot.index != EMPTY_INDEX {
                 let position = self.probe_slots(slot.tag, |_| false);

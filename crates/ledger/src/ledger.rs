@@ -5,13 +5,12 @@ use std::collections::BTreeMap;
 use vatrena_types::{
     AccountId, AccountStatus, CurrencyCode, Directory, Genesis, IdMask, IdNamespace, Operation,
     Original, Outcome, PaymentHeader, Role, Rules, SequenceRange, Transaction, ValidatorIndex,
-    prefetch_value,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
 use crate::changes::Network;
 use crate::follow_ups::{self, OriginalState};
-use crate::lookahead::{KnownAccounts, PREFETCH_TRANSACTIONS};
+use crate::lookahead::{KnownAccounts, Lookahead, PREFETCH_TRANSACTIONS};
 use crate::members::{self, Members};
 use crate::name_index::NameIndex;
 use crate::reservation_table::ReservationTable;
@@ -218,15 +217,32 @@ impl Ledger {
         timestamp_ms: u64,
         used_ids: &mut UsedIds,
     ) -> Vec<Execution> {
+        let lookahead = &mut Lookahead::new(transactions);
+        self.replay_with_lookahead((transactions, lookahead), outcomes, timestamp_ms, used_ids)
+    }
+
+    /// Like [`Self::replay_batch`], with a `lookahead` that continues in the following batches.
+    pub fn replay_with_lookahead(
+        &mut self,
+        (transactions, lookahead): (&[Transaction], &mut Lookahead),
+        outcomes: &[Outcome],
+        timestamp_ms: u64,
+        used_ids: &mut UsedIds,
+    ) -> Vec<Execution> {
         let mut executions = Vec::with_capacity(transactions.len());
         let mut outcomes = outcomes.iter().copied();
-        let mut upcoming = transactions.iter();
-        (upcoming.by_ref().take(PREFETCH_TRANSACTIONS)).for_each(prefetch_value);
         for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
-            let known = self.prefetch_group(group, used_ids);
-            executions.extend(group.iter().zip(known).map(|transaction| {
-                upcoming.next().into_iter().for_each(prefetch_value);
-                self.execute_or_replay(transaction, timestamp_ms, used_ids, outcomes.next())
+            if self.reservations.count_pages() > 0 {
+                self.prefetch_reservations(group);
+            }
+            executions.extend(group.iter().map(|transaction| {
+                let known = lookahead.advance_to(transaction, self, used_ids);
+                self.execute_or_replay(
+                    (transaction, known),
+                    timestamp_ms,
+                    used_ids,
+                    outcomes.next(),
+                )
             }));
         }
         executions

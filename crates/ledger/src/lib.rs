@@ -15,6 +15,7 @@ mod checkpoint;
 mod extents;
 mod follow_ups;
 mod index_table;
+mod indexed_map;
 mod ledger;
 mod lookahead;
 mod members;
@@ -40,8 +41,9 @@ pub use block_results::{
 };
 pub use checkpoint::{CheckpointSchedule, is_checkpoint};
 pub use extents::{ChangedExtents, Extent};
-pub use index_table::IndexTable;
+pub use indexed_map::IndexedMap;
 pub use ledger::{Execution, Ledger, LedgerError};
+pub use lookahead::Lookahead;
 pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
 pub use reservations::MAX_MEMBER_RESERVATIONS;
 pub use results::{

@@ -1,17 +1,21 @@
-//! Looks up the accounts of a group of transactions, and loads them into the cache, before the group executes.
+//! Looks up the accounts of upcoming transactions, and loads them into the cache, while earlier ones execute.
 //!
-//! A payer's sequences are five dependent cache misses away. Each loop here only starts the loads of one level, so
-//! the misses of different transactions overlap. It changes no result.
+//! A payer's sequences are five dependent cache misses away from its transaction. Each stage here starts the loads of
+//! one level for a group of transactions. A prefetch that misses the TLB holds up the instructions that follow it, so
+//! only those of one short loop overlap. It changes no result.
 
-use vatrena_types::{AccountId, Transaction, prefetch_value};
+use vatrena_types::{AccountId, SequenceSet, Transaction, prefetch_value};
 
 use crate::{AccountIndex, Ledger, UsedIds};
 
-/// The first loads of a loop have completed when it ends, and a group's memory fits the L2 cache.
-pub(crate) const PREFETCH_TRANSACTIONS: usize = 64;
+/// The size of a group. Groups of 1, 8 and 64 were slower; see `journal/execution-memory.md`.
+pub(crate) const PREFETCH_TRANSACTIONS: usize = 32;
+/// The last stage runs this many groups after the first.
+const LAST_STAGE: usize = 4;
+const RING_LENGTH: usize = (LAST_STAGE + 1).next_power_of_two() * PREFETCH_TRANSACTIONS;
 
 /// The indexes of a transaction's payer and of its operation's target. No account is deleted or renamed, so an
-/// index stays valid. `None` is no proof of absence: an earlier transaction of the group may open the account.
+/// index stays valid. `None` is no proof of absence: a transaction in between may open the account.
 pub(crate) type KnownAccounts = [Option<AccountIndex>; 2];
 
 #[inline]
@@ -20,56 +24,106 @@ fn list_names(transaction: &Transaction) -> [Option<&AccountId>; 2] {
     [Some(&body.payer), body.operation.get_target()]
 }
 
-impl Ledger {
-    /// Returns an element for each of the up to [`PREFETCH_TRANSACTIONS`] transactions of `group`, and then padding.
-    pub(crate) fn prefetch_group(
-        &self,
-        group: &[Transaction],
-        used_ids: &UsedIds,
-    ) -> [KnownAccounts; PREFETCH_TRANSACTIONS] {
-        let mut hashes = [[None; 2]; PREFETCH_TRANSACTIONS];
-        for (pair, transaction) in hashes.iter_mut().zip(group) {
-            transaction.prefetch_details();
-            for (hash, name) in pair.iter_mut().zip(list_names(transaction)) {
-                if let Some(name) = name {
-                    self.names
-                        .prefetch_name(*hash.insert(self.names.hash_name(name)));
-                }
-            }
+/// Use it with one ledger only.
+pub struct Lookahead<'a> {
+    transactions: Vec<&'a Transaction>,
+    /// The transaction that executes next.
+    next_index: usize,
+    /// How many groups have passed the first stage, including empty ones after the last.
+    started_group_count: usize,
+    /// Both are indexed by the transaction's index modulo their length.
+    hashes: [[Option<u64>; 2]; RING_LENGTH],
+    accounts: [KnownAccounts; RING_LENGTH],
+}
+
+impl<'a> Lookahead<'a> {
+    /// `transactions` are in execution order, and may span batches. Execution may skip some of them.
+    pub fn new(transactions: impl IntoIterator<Item = &'a Transaction>) -> Self {
+        Self {
+            transactions: Vec::from_iter(transactions),
+            next_index: 0,
+            started_group_count: 0,
+            hashes: [[None; 2]; RING_LENGTH],
+            accounts: [[None; 2]; RING_LENGTH],
         }
-        let mut known = [[None; 2]; PREFETCH_TRANSACTIONS];
-        let indexes = known[..group.len()].as_flattened_mut();
-        for (index, hash) in indexes.iter_mut().zip(hashes.as_flattened()) {
-            *index = hash.and_then(|hash| self.names.find_index(hash, |_| true));
-            if let Some(index) = *index {
-                prefetch_value(self.get_account(index));
-                self.change_log.prefetch_extent(index);
-            }
-        }
-        for &digest in group.iter().flat_map(Transaction::get_id_digests) {
-            std::hint::black_box(used_ids.get_claim(digest));
-        }
-        for (pair, transaction) in known.iter_mut().zip(group) {
-            for (index, name) in pair.iter_mut().zip(list_names(transaction)) {
-                match index.map(|index| self.get_account(index)) {
-                    Some(account) if Some(&account.id) == name => {
-                        account.sequences.prefetch_header()
-                    }
-                    _ => *index = None,
-                }
-            }
-        }
-        if self.reservations.count_pages() > 0 {
-            self.prefetch_reservations(group);
-        }
-        for ([payer, _], transaction) in known.iter().zip(group) {
-            if let Some(payer) = payer.filter(|_| !transaction.has_ids()) {
-                self.get_account(payer).sequences.prefetch_ranges();
-            }
-        }
-        known
     }
 
+    /// Returns the accounts of `transaction`, which executes next. Any but an upcoming one ends the lookahead.
+    #[inline]
+    pub(crate) fn advance_to(
+        &mut self,
+        transaction: &Transaction,
+        ledger: &Ledger,
+        used_ids: &UsedIds,
+    ) -> KnownAccounts {
+        while let Some(&due) = self.transactions.get(self.next_index) {
+            while self.started_group_count <= self.next_index / PREFETCH_TRANSACTIONS + LAST_STAGE {
+                self.run_stages(ledger, used_ids);
+            }
+            self.next_index += 1;
+            if std::ptr::eq(due, transaction) {
+                return self.accounts[(self.next_index - 1) % RING_LENGTH];
+            }
+        }
+        [None; 2]
+    }
+
+    fn run_stages(&mut self, ledger: &Ledger, used_ids: &UsedIds) {
+        let (transactions, newest_group) = (&self.transactions, self.started_group_count);
+        self.started_group_count += 1;
+        // Yields the transactions in `stage`, each after its slot in the rings.
+        let iter_group = |stage: usize| {
+            let group = newest_group.checked_sub(stage);
+            let start = group.map_or(transactions.len(), |group| group * PREFETCH_TRANSACTIONS);
+            (start..transactions.len().min(start + PREFETCH_TRANSACTIONS))
+                .map(|index| (index % RING_LENGTH, transactions[index]))
+        };
+        for (_, transaction) in iter_group(0) {
+            prefetch_value(transaction);
+        }
+        for (slot, transaction) in iter_group(1) {
+            transaction.prefetch_details();
+            for (hash, name) in self.hashes[slot].iter_mut().zip(list_names(transaction)) {
+                *hash = name.map(|name| ledger.names.hash_name(name));
+            }
+        }
+        for (slot, _) in iter_group(1) {
+            (self.hashes[slot].iter().flatten()).for_each(|&hash| ledger.names.prefetch_name(hash));
+        }
+        for (slot, _) in iter_group(2) {
+            for (index, hash) in self.accounts[slot].iter_mut().zip(self.hashes[slot]) {
+                *index = hash.and_then(|hash| ledger.names.find_index(hash, |_| true));
+            }
+        }
+        for (slot, _) in iter_group(2) {
+            for &index in self.accounts[slot].iter().flatten() {
+                prefetch_value(ledger.get_account(index));
+                ledger.change_log.prefetch_extent(index);
+            }
+        }
+        for (_, transaction) in iter_group(2) {
+            for &digest in transaction.get_id_digests() {
+                used_ids.prefetch_claim(digest);
+            }
+        }
+        for (slot, transaction) in iter_group(3) {
+            // So far only a part of the name's hash has matched.
+            for (index, name) in self.accounts[slot].iter_mut().zip(list_names(transaction)) {
+                *index = index.filter(|&index| Some(&ledger.get_account(index).id) == name);
+            }
+        }
+        let iter_sequences = |stage| {
+            iter_group(stage).filter_map(|(slot, transaction)| {
+                let payer = self.accounts[slot][0].filter(|_| !transaction.has_ids())?;
+                Some(&ledger.get_account(payer).sequences)
+            })
+        };
+        iter_sequences(3).for_each(SequenceSet::prefetch_header);
+        iter_sequences(LAST_STAGE).for_each(SequenceSet::prefetch_ranges);
+    }
+}
+
+impl Ledger {
     /// Returns the index of the account with `name`, which is `known_index` if that is present.
     #[inline]
     pub(crate) fn resolve_name(

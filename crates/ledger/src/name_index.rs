@@ -5,7 +5,8 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use vatrena_types::{AccountId, AccountStatus};
 
-use crate::{AccountIndex, AccountState, IndexTable, Workers};
+use crate::index_table::IndexTable;
+use crate::{AccountIndex, AccountState, Workers};
 
 /// The shards are built in parallel, and one that grows moves only its own names.
 const SHARD_COUNT: usize = 64;

@@ -2,6 +2,8 @@
 
 use vatrena_types::{Day, Digest, IdDigest, IdMask, PublicKey, Rules, Transaction};
 
+use crate::IndexedMap;
+
 /// What is known about all claims on one id that are in force.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct IdClaim {
@@ -16,7 +18,7 @@ pub struct IdClaim {
 /// date is not before the block's horizon, and no older one.
 #[derive(Debug, Clone, Default)]
 pub struct UsedIds {
-    claims: foldhash::HashMap<IdDigest, IdClaim>,
+    claims: IndexedMap<IdDigest, IdClaim>,
     /// Without such a claim, execution skips the legacy digests. Under protocol version 2, that changes the
     /// outcome of a UETR that version 6 claims as text, so every replay must load the same claims together.
     has_legacy_claim: bool,
@@ -27,9 +29,10 @@ pub struct UsedIds {
 impl UsedIds {
     #[inline]
     pub fn add_claim(&mut self, digest: IdDigest, claim: IdClaim) {
-        let stored = self.claims.entry(digest).or_insert(claim);
-        stored.date = stored.date.max(claim.date);
-        stored.is_legacy |= claim.is_legacy;
+        if let Some(stored) = self.claims.insert_new(digest, claim) {
+            stored.date = stored.date.max(claim.date);
+            stored.is_legacy |= claim.is_legacy;
+        }
         self.has_legacy_claim |= claim.is_legacy;
     }
 
@@ -55,13 +58,18 @@ impl UsedIds {
 
     pub fn clear_ids(&mut self) {
         self.approvers.clear();
-        self.claims.clear();
+        self.claims.clear_entries();
         self.has_legacy_claim = false;
     }
 
     #[inline]
     pub(crate) fn get_claim(&self, digest: IdDigest) -> Option<IdClaim> {
-        self.claims.get(&digest).copied()
+        self.claims.get_value(digest).copied()
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_claim(&self, digest: IdDigest) {
+        self.claims.prefetch_key(digest);
     }
 
     /// Returns whether executing `transaction` in a block with `timestamp_ms` would make one of its ids last longer.

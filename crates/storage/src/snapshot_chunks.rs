@@ -14,7 +14,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use vatrena_ledger::{AccountIndex, AccountState, StateChunk, StateTree};
-use vatrena_types::{Height, StateCertificate, decode, encode, merkle::MerklePath};
+use vatrena_types::{Height, SequenceSet, StateCertificate, decode, encode, merkle::MerklePath};
 
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::snapshot_store::{CHECKSUM_BYTES, CURRENT_FILE, FORMAT_VERSION, PREVIOUS_FILE};
@@ -90,7 +90,10 @@ impl<'a> SnapshotEncoder<'a> {
         find_path: &impl Fn(u32) -> MerklePath,
     ) {
         let offset = self.contents.len();
-        for account in accounts {
+        for (index, account) in accounts.iter().enumerate() {
+            SequenceSet::prefetch_upcoming(|distance| {
+                Some(&accounts.get(index + distance)?.sequences)
+            });
             account
                 .serialize(&mut self.contents)
                 .expect("writing to a vector succeeds");
@@ -118,7 +121,7 @@ impl<'a> SnapshotEncoder<'a> {
     pub fn take_bytes(&mut self, min_bytes: usize) -> Option<Vec<u8>> {
         (self.contents.len() >= min_bytes).then(|| {
             self.taken.update(&self.contents);
-            let next = Vec::with_capacity(self.contents.len());
+            let next = Vec::with_capacity(self.contents.capacity());
             std::mem::replace(&mut self.contents, next)
         })
     }

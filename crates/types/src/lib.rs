@@ -129,7 +129,7 @@ pub use receipt::{
 pub use recovery_point::{RecoveryPoint, get_recovery_number};
 pub use recovery_record::{BlockStatement, Recoveries, RecoveryRecord, SavedCursor, StaleCursor};
 pub use rules::{ClaimRenewal, ProtocolVersion, Rules, compute_default_ready_count};
-pub use sequences::{MAX_SEQUENCE_RANGES, SequenceRange, SequenceSet};
+pub use sequences::{MAX_SEQUENCE_RANGES, SequenceCopies, SequenceRange, SequenceSet};
 pub use signature_batch::{
     BatchBackend, SignatureCheck, find_invalid_signatures, verify_signatures,
 };

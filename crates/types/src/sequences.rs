@@ -3,10 +3,13 @@
 //! The highest range is stored inline, so an account that counts its sequences up needs no allocation.
 //! The lower ranges are stored in [`Pages`].
 
+mod copies;
+
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::copies::SequenceCopies;
 use crate::{
     Digest, Transaction,
     prefetch::{prefetch_shared, prefetch_value},
@@ -121,6 +124,18 @@ impl SequenceSet {
         {
             prefetch_value(&ranges[..ranges.len().min(PREFETCH_RANGE_COUNT)]);
         }
+    }
+
+    /// Call it before reading each set of a list. `get_upcoming` returns the set at a distance from the current one.
+    #[inline]
+    pub fn prefetch_upcoming<'a>(get_upcoming: impl Fn(usize) -> Option<&'a Self>) {
+        const DISTANCE: usize = 16;
+        get_upcoming(2 * DISTANCE)
+            .into_iter()
+            .for_each(Self::prefetch_header);
+        get_upcoming(DISTANCE)
+            .into_iter()
+            .for_each(Self::prefetch_ranges);
     }
 
     /// Returns whether `sequence` was consumed or retired.

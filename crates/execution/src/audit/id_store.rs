@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use tempfile::TempDir;
-use vatrena_ledger::{Ledger, UsedIds};
+use vatrena_ledger::{Ledger, Lookahead, UsedIds};
 use vatrena_storage::sequence_index::{DEFAULT_FILTER_MIB, Entry, SequenceIndex};
 use vatrena_types::{BlockHeader, Day, Genesis, Height, Outcome};
 
@@ -59,13 +59,22 @@ impl IdStore {
             checked.get_batch().get_transactions(),
             BlockClaims::from_header(&self.genesis, block),
         );
-        let executions =
-            checked.execute_transactions(ledger, &[], block.timestamp_ms, &mut self.used_ids);
+        let lookahead = &mut Lookahead::new(transactions);
+        let executions = checked.execute_transactions(
+            (ledger, lookahead),
+            &[],
+            block.timestamp_ms,
+            &mut self.used_ids,
+        );
         for (transaction, execution) in transactions.iter().zip(&executions) {
             if let Some(payer) = execution.consumer.filter(|_| transaction.has_ids()) {
                 // An audit reads no receipt, so the ordinal is irrelevant.
-                self.entries
-                    .extend(claims.iter_entries(transaction, payer, execution.outcome, 0));
+                claims.append_entries(
+                    transaction,
+                    payer,
+                    (execution.outcome, 0),
+                    &mut self.entries,
+                );
             }
         }
         executions

@@ -168,21 +168,21 @@ impl History {
         let executions = self
             .ledger
             .execute_batch(transactions, self.timestamp_ms, &mut used_ids);
-        let entries = transactions.iter().zip(&executions).zip(0..).filter_map(
-            |((transaction, execution), ordinal)| {
-                Some(claims.iter_entries(
+        let mut entries = Vec::new();
+        for ((transaction, execution), ordinal) in transactions.iter().zip(&executions).zip(0..) {
+            if let Some(payer) = execution.consumer {
+                claims.append_entries(
                     transaction,
-                    execution.consumer?,
-                    execution.outcome,
-                    ordinal,
-                ))
-            },
-        );
+                    payer,
+                    (execution.outcome, ordinal),
+                    &mut entries,
+                );
+            }
+        }
         if self.generator.random_bool(0.4) {
             self.index.request_run();
         }
-        self.index
-            .insert_block(self.height, &Vec::from_iter(entries.flatten()));
+        self.index.insert_block(self.height, &entries);
         self.index.flush_frozen_table(Duration::ZERO).unwrap();
         self.index.release_expired_entries(claims.get_horizon());
         while self.generator.random_bool(0.8) && self.index.perform_maintenance(|| false).unwrap() {

@@ -1,6 +1,7 @@
 //! Scenarios for the execution threads of several nodes.
 
 mod assertions;
+mod backlog;
 pub mod cluster;
 mod feed_repair;
 pub mod forgeries;

@@ -136,11 +136,13 @@ fn released_checkpoint_is_proven_while_later_ones_are_executed_and_hashed() {
 
         let (accounts, expected_tree) = &states[0];
         let account_count = accounts.len() as u32;
-        assert!(ledger.copy_retained_accounts(0..account_count) == *accounts);
+        let all_indexes = Vec::from_iter(0..account_count);
+        let retained = ledger.iter_retained_accounts(&all_indexes, None);
+        assert!(Vec::from_iter(retained.map(|account| account.into_owned())) == *accounts);
         assert_eq!(tree.find_earlier_path(account_count, &undos), None);
         for index in (0..account_count).rev().step_by(37) {
             assert_eq!(
-                *ledger.get_retained_account(index),
+                ledger.copy_retained_account(index),
                 accounts[index as usize]
             );
             assert_eq!(

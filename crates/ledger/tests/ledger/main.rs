@@ -9,6 +9,7 @@ mod payment_ids;
 mod properties;
 mod rules;
 mod second_key;
+mod versions;
 
 use std::sync::LazyLock;
 

@@ -8,8 +8,11 @@ use vatrena_types::{
 
 use super::run::Posting;
 
-/// This many postings fit the L1 cache.
-const GATHER_COUNT: usize = 1_024;
+/// Sorting distributes the postings into buckets by this many leading bits of their key.
+const BUCKET_BITS: u32 = 9;
+const BUCKET_COUNT: usize = (u32::BITS as usize + 1) << BUCKET_BITS;
+/// The batch of every ordinal that is a multiple of this is stored.
+const ORDINAL_STRIDE: usize = 16;
 
 /// Identifies a feed. No account is deleted or moves to another member, so a later ledger gives the same key.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +40,16 @@ impl FeedKey {
         Self(index + (1 << u16::BITS))
     }
 
+    /// Ascends with the key, on a logarithmic scale. So each member has a bucket, and the accounts fill hundreds
+    /// of buckets, whatever their number.
+    #[inline]
+    fn get_bucket(self) -> usize {
+        let number = u64::from(self.0) + 1;
+        let exponent = number.ilog2();
+        let leading_bits = (number << BUCKET_BITS >> exponent) - (1 << BUCKET_BITS);
+        ((exponent as usize) << BUCKET_BITS) + leading_bits as usize
+    }
+
     fn is_member(self) -> bool {
         self.0 < 1 << u16::BITS
     }
@@ -62,12 +75,13 @@ fn list_keys(ledger: &Ledger, accounts: [Option<AccountIndex>; 2]) -> Transactio
         };
         [FeedKey::from_account(index), member_key]
     };
-    let [signer, target] = accounts.map(|index| index.map_or([FeedKey::NONE; 2], get_keys));
-    let [account, member] = [0, 1].map(|index| match target[index] == signer[index] {
+    let signer = accounts[0].map_or([FeedKey::NONE; 2], get_keys);
+    let target = accounts[1].map_or([FeedKey::NONE; 2], get_keys);
+    let select_key = |index: usize| match target[index] == signer[index] {
         true => FeedKey::NONE,
         false => target[index],
-    });
-    [signer[0], signer[1], account, member]
+    };
+    [signer[0], signer[1], select_key(0), select_key(1)]
 }
 
 /// Takes 20 bytes per transaction.
@@ -156,30 +170,94 @@ impl BlockPostings {
     }
 }
 
+/// The positions of the transactions of consecutive blocks, by their ordinal among all of those. It fits the cache.
+#[derive(Default)]
+struct PositionTable {
+    /// The first ordinal, the height and the index of each batch that is not empty.
+    batches: Vec<(usize, Height, u32)>,
+    /// Indexes into `batches`; see [`ORDINAL_STRIDE`].
+    strides: Vec<u32>,
+    transaction_count: usize,
+}
+
+impl PositionTable {
+    fn add_batch(&mut self, height: Height, batch_index: u32, transaction_count: usize) {
+        let first_ordinal = self.transaction_count;
+        self.transaction_count += transaction_count;
+        let stride_count = self.transaction_count.div_ceil(ORDINAL_STRIDE);
+        self.strides.resize(stride_count, self.batches.len() as u32);
+        (self.batches).extend((transaction_count > 0).then_some((
+            first_ordinal,
+            height,
+            batch_index,
+        )));
+    }
+
+    #[inline]
+    fn get_position(&self, ordinal: usize) -> FeedCursor {
+        let mut index = self.strides[ordinal / ORDINAL_STRIDE] as usize;
+        while (self.batches.get(index + 1)).is_some_and(|next| next.0 <= ordinal) {
+            index += 1;
+        }
+        let (first_ordinal, height, batch_index) = self.batches[index];
+        FeedCursor {
+            height,
+            batch_index,
+            transaction_index: (ordinal - first_ordinal) as u32,
+        }
+    }
+}
+
 /// Returns the postings of consecutive `blocks` from `first_height` on, in ascending order.
 pub(super) fn sort_postings<'a>(
     first_height: Height,
     blocks: impl Iterator<Item = &'a BlockPostings>,
 ) -> impl Iterator<Item = Posting> {
-    // Sorting (key, index into `positions`) as one integer moves a third of the bytes.
-    let (mut positions, mut order) = (Vec::new(), Vec::<u64>::new());
+    let (mut positions, mut batches) = (PositionTable::default(), Vec::new());
     for (height, block) in Height::iter_range(first_height..).zip(blocks) {
-        for (position, entry) in block.iter_transactions(height) {
-            let keys = entry.feed_keys.iter().filter(|&&key| key != FeedKey::NONE);
-            order.extend(keys.map(|key| u64::from(key.0) << 32 | positions.len() as u64));
-            positions.push((position, entry.partition_key));
+        for (batch_index, batch) in (0..).zip(&block.batches) {
+            positions.add_batch(height, batch_index, batch.len());
+            batches.push(batch);
         }
     }
-    order.sort_unstable();
-    // Most of these reads miss the cache. In a loop of their own, the misses overlap.
-    (0..order.len())
-        .step_by(GATHER_COUNT)
-        .flat_map(move |start| {
-            let pairs = order[start..].iter().take(GATHER_COUNT);
-            Vec::from_iter(pairs.map(|&pair| {
-                let key = FeedKey((pair >> 32) as u32);
-                let (position, partition_key) = positions[pair as u32 as usize];
-                (key, position, partition_key.filter(|_| key.is_member()))
-            }))
-        })
+    let iter_entries = || batches.iter().copied().flatten();
+    // The last bucket has only the padding, so these loops need no branch.
+    let mut offsets = vec![0; BUCKET_COUNT];
+    let mut partition_keys = Vec::new();
+    iter_entries().enumerate().for_each(|(ordinal, entry)| {
+        (entry.feed_keys.iter()).for_each(|key| offsets[key.get_bucket()] += 1);
+        if entry.partition_key.is_some() {
+            partition_keys.resize(positions.transaction_count, None);
+            partition_keys[ordinal] = entry.partition_key;
+        }
+    });
+    let mut total_count = 0;
+    for offset in &mut offsets {
+        total_count += std::mem::replace(offset, total_count);
+    }
+    let posting_count = offsets[FeedKey::NONE.get_bucket()];
+    // Each element is a key and an ordinal.
+    let mut order = vec![0_u64; total_count];
+    iter_entries().enumerate().for_each(|(ordinal, entry)| {
+        for key in entry.feed_keys {
+            let offset = &mut offsets[key.get_bucket()];
+            order[*offset] = u64::from(key.0) << 32 | ordinal as u64;
+            *offset += 1;
+        }
+    });
+    // A bucket with a single key is sorted already, which takes one pass to find.
+    let mut start = 0;
+    for end in offsets {
+        order[std::mem::replace(&mut start, end)..end].sort_unstable();
+    }
+    order.truncate(posting_count);
+    order.into_iter().map(move |pair| {
+        let (key, ordinal) = (FeedKey((pair >> 32) as u32), pair as u32 as usize);
+        let partition_key = partition_keys.get(ordinal).filter(|_| key.is_member());
+        (
+            key,
+            positions.get_position(ordinal),
+            partition_key.copied().flatten(),
+        )
+    })
 }

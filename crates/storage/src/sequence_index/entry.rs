@@ -40,6 +40,7 @@ impl Key {
     }
 
     /// Iterates over the keys that `transaction` consumes, whose payer has the index `account`.
+    #[inline]
     pub fn iter_consumed(transaction: &Transaction, account: u32) -> impl Iterator<Item = Self> {
         let digests = transaction.get_id_digests();
         let sequence_key = Self::from_sequence(account, transaction.get_body().sequence);

@@ -53,7 +53,7 @@ use crate::disk::DiskPath;
 
 /// The memory for filters unless a node sets another: all layers for 2.5 billion ids.
 pub const DEFAULT_FILTER_MIB: u64 = 6_144;
-/// Entries per table, which take 20 MiB. Two tables exist at most.
+/// Entries per table, which take 20 MiB. Two tables exist, or three if writing them takes as long as filling them.
 pub const TABLE_ENTRY_COUNT: usize = 400_000;
 /// Blocks per table. It bounds the gap after a crash when most blocks are empty.
 const TABLE_BLOCK_COUNT: u64 = 16_384;
@@ -113,6 +113,8 @@ pub fn is_run_complete(entry_count: usize, block_count: u64) -> bool {
 struct Contents {
     active: Table,
     frozen: Option<Arc<Table>>,
+    /// Empty, with the memory of the last frozen table.
+    spare: Table,
     /// Disjoint, in ascending order of height.
     runs: Vec<Arc<Run>>,
     /// Merges drop the entries that expired before this day.
@@ -220,13 +222,14 @@ impl SequenceIndex {
                 remove_file(run.get_path())?;
             }
         }
-        let active = Table::new(next_height.max(first_uncovered), 0);
+        let active = Table::new(next_height.max(first_uncovered));
         Ok(Self {
             read_pool: ReadPool::new(directory.get_disk().allows_threads()),
             directory,
             contents: Mutex::new(Contents {
                 active,
                 frozen: None,
+                spare: Table::default(),
                 runs,
                 first_kept_day: Day::MIN,
                 is_run_requested: false,
@@ -285,6 +288,7 @@ impl SequenceIndex {
         let Contents {
             active,
             frozen,
+            spare,
             is_run_requested,
             ..
         } = &mut *contents;
@@ -297,7 +301,8 @@ impl SequenceIndex {
             || *is_run_requested && block_count > 0;
         if frozen.is_none() && is_due {
             *is_run_requested = false;
-            let next = Table::new(height, active.count_entries().min(TABLE_ENTRY_COUNT));
+            let next = std::mem::take(spare)
+                .start_at(height, active.count_entries().min(TABLE_ENTRY_COUNT));
             *frozen = Some(Arc::new(std::mem::replace(active, next)));
             self.table_frozen.notify_one();
         }
@@ -349,6 +354,9 @@ impl SequenceIndex {
                 table.list_entries(),
             )?;
             self.contents.lock().frozen = None;
+            if let Some(spare) = Arc::into_inner(table).map(Table::into_empty) {
+                self.contents.lock().spare = spare;
+            }
         }
         Ok(())
     }

@@ -1,9 +1,7 @@
 //! The newest entries, in memory.
 
-use std::hash::BuildHasher;
-
-use foldhash::{HashMap, fast::RandomState};
-use vatrena_ledger::IndexTable;
+use foldhash::HashMap;
+use vatrena_ledger::IndexedMap;
 use vatrena_types::{Day, Height};
 
 use super::{Entry, Key, Position};
@@ -11,25 +9,20 @@ use super::{Entry, Key, Position};
 /// The lookups whose cache misses overlap.
 const PREFETCH_KEY_COUNT: usize = 64;
 
-/// An [`Entry`] in 32 bytes instead of 40.
-type FlatEntry = (Key, Height, u32, Day);
-
 /// The entries of heights `first_height..next_height`.
+#[derive(Default)]
 pub(super) struct Table {
     pub first_height: Height,
     pub next_height: Height,
-    /// The first entry of each key, in log order.
-    first_entries: Vec<FlatEntry>,
-    /// The index of each key in `first_entries`.
-    indexes: IndexTable,
-    hasher: RandomState,
+    /// The first entry of each key. With its fields flattened, it has 32 bytes.
+    first_entries: IndexedMap<Key, (Height, u32, Day)>,
     /// The first entry of each further date under which an id is claimed.
     later_entries: HashMap<Key, Vec<Entry>>,
     entry_count: usize,
     pub id_count: u64,
 }
 
-fn create_entry((key, height, ordinal, last_day): FlatEntry) -> Entry {
+fn create_entry(key: Key, (height, ordinal, last_day): (Height, u32, Day)) -> Entry {
     Entry {
         key,
         position: Position { height, ordinal },
@@ -38,20 +31,24 @@ fn create_entry((key, height, ordinal, last_day): FlatEntry) -> Entry {
 }
 
 impl Table {
-    pub fn new(first_height: Height, capacity: usize) -> Self {
-        // The last block of a table exceeds its capacity.
-        let capacity = capacity + capacity / 8;
-        let mut indexes = IndexTable::default();
-        indexes.reserve_slots(capacity);
+    pub fn new(first_height: Height) -> Self {
+        Self::default().start_at(first_height, 0)
+    }
+
+    /// Prepares an empty table for about `entry_count` entries from `first_height` on.
+    pub fn start_at(mut self, first_height: Height, entry_count: usize) -> Self {
+        (self.first_height, self.next_height) = (first_height, first_height);
+        // The last block of a table exceeds the limit of its entries.
+        (self.first_entries).reserve_entries(entry_count + entry_count / 8);
+        self
+    }
+
+    /// Returns an empty table with this one's memory. Page faults would take longer than its insertions.
+    pub fn into_empty(mut self) -> Self {
+        self.first_entries.clear_entries();
         Self {
-            first_height,
-            next_height: first_height,
-            first_entries: Vec::with_capacity(capacity),
-            indexes,
-            hasher: RandomState::default(),
-            later_entries: HashMap::default(),
-            entry_count: 0,
-            id_count: 0,
+            first_entries: self.first_entries,
+            ..Self::default()
         }
     }
 
@@ -59,40 +56,25 @@ impl Table {
         self.entry_count
     }
 
-    /// Returns the hashes of up to [`PREFETCH_KEY_COUNT`] `keys`, and starts to load their slots.
-    #[inline]
-    fn prefetch_keys(&self, keys: impl Iterator<Item = Key>) -> [u64; PREFETCH_KEY_COUNT] {
-        let mut hashes = [0; PREFETCH_KEY_COUNT];
-        for (hash, key) in hashes.iter_mut().zip(keys) {
-            *hash = self.hasher.hash_one(key);
-            self.indexes.prefetch_slots(*hash);
-        }
-        hashes
-    }
-
     pub fn insert_block(&mut self, entries: &[Entry]) {
         for group in entries.chunks(PREFETCH_KEY_COUNT) {
-            let hashes = self.prefetch_keys(group.iter().map(|entry| entry.key));
-            for (&entry, hash) in group.iter().zip(hashes) {
-                self.insert_entry(entry, hash);
-            }
+            (group.iter()).for_each(|entry| self.first_entries.prefetch_key(entry.key));
+            group.iter().for_each(|&entry| self.insert_entry(entry));
         }
         self.next_height += 1;
     }
 
     #[inline]
-    fn insert_entry(&mut self, entry: Entry, hash: u64) {
+    fn insert_entry(&mut self, entry: Entry) {
         let Entry {
             key,
             position,
             last_day,
         } = entry;
-        let next_index = self.first_entries.len() as u32;
-        let is_match = |index: u32| self.first_entries[index as usize].0 == key;
-        match self.indexes.insert_index(hash, next_index, is_match) {
-            Ok(()) => (self.first_entries).push((key, position.height, position.ordinal, last_day)),
-            Err(index) if self.first_entries[index as usize].3 == last_day => return,
-            Err(_) => {
+        match (self.first_entries).insert_new(key, (position.height, position.ordinal, last_day)) {
+            None => {}
+            Some((_, _, first_day)) if *first_day == last_day => return,
+            Some(_) => {
                 let later = self.later_entries.entry(key).or_default();
                 if later.iter().any(|other| other.last_day == last_day) {
                     return;
@@ -108,19 +90,20 @@ impl Table {
     /// Appends the entries of `keys` to `output`.
     pub fn copy_entries(&self, keys: &[Key], output: &mut Vec<Entry>) {
         for group in keys.chunks(PREFETCH_KEY_COUNT) {
-            for (key, hash) in group.iter().zip(self.prefetch_keys(group.iter().copied())) {
-                let is_match = |index: u32| self.first_entries[index as usize].0 == *key;
-                if let Some(index) = self.indexes.find_index(hash, is_match) {
-                    output.push(create_entry(self.first_entries[index as usize]));
-                    output.extend(self.later_entries.get(key).into_iter().flatten());
+            (group.iter()).for_each(|&key| self.first_entries.prefetch_key(key));
+            for &key in group {
+                if let Some(&value) = self.first_entries.get_value(key) {
+                    output.push(create_entry(key, value));
+                    output.extend(self.later_entries.get(&key).into_iter().flatten());
                 }
             }
         }
     }
 
     pub fn list_entries(&self) -> Vec<Entry> {
+        let first_entries = self.first_entries.get_entries().iter();
         let mut entries = Vec::with_capacity(self.entry_count);
-        entries.extend(self.first_entries.iter().copied().map(create_entry));
+        entries.extend(first_entries.map(|&(key, value)| create_entry(key, value)));
         entries.extend(self.later_entries.values().flatten());
         entries
     }

@@ -150,7 +150,7 @@ fn discard_runs_ahead(contents: &mut Contents, height: Height) -> Result<(), Ind
         .runs
         .last()
         .map_or(Height(0), |run| *run.get_heights().end());
-    contents.active = Table::new(height.max(covered_height + 1), 0);
+    contents.active = Table::new(height.max(covered_height + 1));
     discarded
         .iter()
         .try_for_each(|run| remove_file(run.get_path()))

@@ -4,7 +4,7 @@
 //! An increment has the final value of everything that changed in its range of heights, so it applies to the state
 //! at any height of that range. It is derived data, and the loader verifies the result against its certificate.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -64,10 +64,30 @@ impl AccountPatches {
     /// Appends `changes`, which ascend from above all earlier ones, with their values in the retained state of `ledger`.
     pub fn add_changes(&mut self, ledger: &Ledger, changes: &[(AccountIndex, Extent)]) {
         let indexes = Vec::from_iter(changes.iter().map(|(index, _)| *index));
-        let accounts = changes.iter().zip(ledger.iter_retained_accounts(&indexes));
+        let accounts = changes
+            .iter()
+            .zip(ledger.iter_retained_accounts(&indexes, None));
         (self.0).extend(
-            accounts.map(|(&(index, extent), account)| (index, Patch::new(extent, account))),
+            accounts.map(|(&(index, extent), account)| (index, Patch::new(extent, &account))),
         );
+    }
+}
+
+impl BorshSerialize for AccountPatches {
+    /// Encodes the vector, and prefetches the sequences.
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        u32::try_from(self.0.len())
+            .map_err(io::Error::other)?
+            .serialize(writer)?;
+        for (position, patch) in self.0.iter().enumerate() {
+            let get_upcoming = |distance| match self.0.get(position + distance)? {
+                (_, Patch::Sequences(_, sequences)) => Some(sequences),
+                _ => None,
+            };
+            SequenceSet::prefetch_upcoming(get_upcoming);
+            patch.serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -156,7 +176,7 @@ pub fn write_increment(
         "{FILE_PREFIX}{base_height}-{}",
         end.certificate.statement.height
     );
-    let bytes = encode_checksummed(FORMAT_VERSION, &(end, patches.0));
+    let bytes = encode_checksummed(FORMAT_VERSION, &(end, patches));
     create_directory(directory)?;
     let total_bytes = measure_increment_bytes(directory) + bytes.len() as u64;
     let free_bytes =
