@@ -226,7 +226,7 @@ pub fn hash_result(transaction_id: &Digest, outcome: Outcome) -> Digest {
 
 /// Returns [`hash_result`] of each (transaction id, outcome).
 pub fn hash_results(results: impl IntoIterator<Item = (Digest, Outcome)>) -> Vec<Digest> {
-    merkle::hash_leaves(results)
+    merkle::hash_fixed_length_leaves::<{ 2 + size_of::<Digest>() }>(results)
 }
 
 /// Returns a batch's leaf in the result tree of its block.

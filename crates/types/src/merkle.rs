@@ -2,11 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, parallel_hash::hash_encodings};
+use crate::{
+    Digest,
+    parallel_hash::{append_fixed_length_hashes, hash_encodings},
+};
 
 const LEAF_PREFIX: u8 = 0;
 const NODE_PREFIX: u8 = 1;
 const ROOT_PREFIX: u8 = 2;
+const NODE_MESSAGE_BYTES: usize = 1 + 2 * size_of::<Digest>();
 
 /// Hashes the content of a leaf, given as two concatenated parts.
 pub fn hash_leaf(first_part: &[u8], second_part: &[u8]) -> Digest {
@@ -28,17 +32,34 @@ pub fn hash_leaves<T: BorshSerialize>(values: impl IntoIterator<Item = T>) -> Ve
     hash_encodings(&[LEAF_PREFIX], values)
 }
 
+/// Like [`hash_leaves`], but faster, for values whose encodings have exactly `MESSAGE_BYTES - 1` bytes.
+pub(crate) fn hash_fixed_length_leaves<const MESSAGE_BYTES: usize>(
+    values: impl IntoIterator<Item = impl BorshSerialize>,
+) -> Vec<Digest> {
+    let mut leaves = Vec::new();
+    append_fixed_length_hashes::<MESSAGE_BYTES>(LEAF_PREFIX, values, &mut leaves);
+    leaves
+}
+
 /// Hashes many inner nodes, given their left and right children.
 pub fn hash_nodes<'a>(children: impl IntoIterator<Item = &'a [Digest; 2]>) -> Vec<Digest> {
-    hash_encodings(&[NODE_PREFIX], children)
+    let mut parents = Vec::new();
+    append_fixed_length_hashes::<NODE_MESSAGE_BYTES>(NODE_PREFIX, children, &mut parents);
+    parents
 }
 
 /// Returns the level above `level`. A node without a sibling is promoted unchanged.
 pub fn hash_level(level: &[Digest]) -> Vec<Digest> {
-    let (pairs, unpaired) = level.as_chunks();
-    let mut parents = hash_nodes(pairs);
-    parents.extend(unpaired);
+    let mut parents = Vec::new();
+    append_parents(level, &mut parents);
     parents
+}
+
+fn append_parents(level: &[Digest], parents: &mut Vec<Digest>) {
+    let (pairs, unpaired) = level.as_chunks::<2>();
+    parents.reserve(pairs.len() + unpaired.len());
+    append_fixed_length_hashes::<NODE_MESSAGE_BYTES>(NODE_PREFIX, pairs, parents);
+    parents.extend(unpaired);
 }
 
 /// Returns the root over leaf hashes.
@@ -62,8 +83,10 @@ impl MerkleTree {
         nodes.extend(leaves);
         let leaf_count = u32::try_from(nodes.len()).expect("a tree has fewer than 2^32 leaves");
         let mut level = 0..nodes.len();
+        let mut parents = Vec::new();
         while level.len() > 1 {
-            nodes.extend(hash_level(&nodes[level.clone()]));
+            append_parents(&nodes[level.clone()], &mut parents);
+            nodes.append(&mut parents);
             level = level.end..nodes.len();
         }
         Self { nodes, leaf_count }

@@ -10,6 +10,41 @@ use crate::Digest;
 /// The messages of one group fit the L1 cache.
 const GROUP_MESSAGE_COUNT: usize = 256;
 
+/// With fewer messages, the library hashes one at a time.
+const MIN_PARALLEL_MESSAGE_COUNT: usize = 7;
+
+/// Like [`hash_encodings`] for messages of exactly `LENGTH` bytes, `prefix` included, which need no sorting and
+/// no buffer on the heap. Appends the hashes to `digests`.
+pub(crate) fn append_fixed_length_hashes<const LENGTH: usize>(
+    prefix: u8,
+    values: impl IntoIterator<Item = impl BorshSerialize>,
+    digests: &mut Vec<Digest>,
+) {
+    let mut values = values.into_iter().fuse();
+    digests.reserve(values.size_hint().0);
+    let mut buffer = [[prefix; LENGTH]; 32];
+    loop {
+        let mut message_count = 0;
+        for (message, value) in buffer.iter_mut().zip(&mut values) {
+            let mut unwritten = &mut message[1..];
+            let is_exact = value.serialize(&mut unwritten).is_ok() && unwritten.is_empty();
+            assert!(is_exact, "a message does not have {LENGTH} bytes");
+            message_count += 1;
+        }
+        let messages = &buffer[..message_count];
+        if message_count < MIN_PARALLEL_MESSAGE_COUNT {
+            digests.extend(
+                messages
+                    .iter()
+                    .map(|message| Digest::hash_parts(&[message])),
+            );
+            return;
+        }
+        let hashes = Sha256::hash_many(messages, &Sequential);
+        digests.extend(hashes.iter().map(|hash| Digest(hash.0)));
+    }
+}
+
 /// Returns, for each value, the hash of `prefix` followed by the value's canonical encoding.
 pub(crate) fn hash_encodings<T: BorshSerialize>(
     prefix: &[u8],
@@ -55,6 +90,19 @@ mod tests {
 
     use super::*;
     use crate::encode;
+
+    #[test]
+    fn fixed_length_hashes_agree_with_the_general_ones_at_every_count() {
+        for count in 0..100_u64 {
+            let mut digests = vec![Digest::ZERO];
+            append_fixed_length_hashes::<9>(7, 0..count, &mut digests);
+            assert_eq!(
+                digests[1..],
+                hash_encodings(&[7], 0..count),
+                "count {count}"
+            );
+        }
+    }
 
     #[test]
     fn agrees_with_the_streaming_hasher_at_every_length_and_count() {

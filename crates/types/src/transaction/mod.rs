@@ -615,7 +615,7 @@ impl Transaction {
 
     /// Returns [`Self::hash_leaf`] of each transaction.
     pub(crate) fn hash_leaves(transactions: &[Self]) -> Vec<Digest> {
-        merkle::hash_leaves(
+        merkle::hash_fixed_length_leaves::<{ 1 + size_of::<Digest>() + SIGNATURE_BYTES }>(
             transactions
                 .iter()
                 .map(|transaction| (&transaction.id, &transaction.signature)),
