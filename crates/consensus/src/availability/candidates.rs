@@ -40,6 +40,15 @@ struct Lane {
     predicted_age: Duration,
 }
 
+/// The order in which early tips fill a poll.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct TipRank {
+    /// Whether it is more than the margin younger than predicted, and so only gets spare capacity.
+    is_young: bool,
+    /// Among the candidates of its lane: the announced one, and then by distance from the predicted age.
+    index: usize,
+}
+
 /// Why a batch is in a poll.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -55,7 +64,7 @@ pub(crate) type Selection = BTreeMap<BatchId, Origin>;
 #[derive(Debug)]
 pub(crate) struct Candidates {
     lanes: Vec<Lane>,
-    /// How much younger than predicted a polled early tip may be.
+    /// See [`TipRank::is_young`].
     age_margin: Duration,
     /// No poll is worthwhile before this. It may be too early after candidates were dropped.
     due_at: Option<Duration>,
@@ -173,8 +182,7 @@ impl Candidates {
         let mut ranked_tips = Vec::new();
         for lane in &mut self.lanes {
             selection.extend(lane.polled.map(|tip| (tip, Origin::Announced)));
-            let first_rank = usize::from(lane.polled.is_some());
-            ranked_tips.extend((first_rank..).zip(lane.rank_early_tips(now, self.age_margin)));
+            ranked_tips.extend(lane.rank_early_tips(now, self.age_margin));
         }
         ranked_tips.sort_by_key(|(rank, _)| *rank);
         for (_, tip) in ranked_tips.into_iter().take(capacity - selection.len()) {
@@ -186,16 +194,30 @@ impl Candidates {
 }
 
 impl Lane {
-    /// Returns the early tips above the polled batch that are at most `age_margin` younger than predicted.
-    /// The nearest to the predicted age is first.
-    fn rank_early_tips(&mut self, now: Duration, age_margin: Duration) -> Vec<&mut EarlyTip> {
+    /// Returns the early tips above the polled batch that are at most twice `age_margin` younger than predicted.
+    fn rank_early_tips(
+        &mut self,
+        now: Duration,
+        age_margin: Duration,
+    ) -> impl Iterator<Item = (TipRank, &mut EarlyTip)> {
         let polled_height = self.polled.map_or(0, |tip| tip.height);
-        let min_age = self.predicted_age.saturating_sub(age_margin);
+        let min_age = self.predicted_age.saturating_sub(2 * age_margin);
         let mut tips: Vec<_> = (self.early.iter_mut().rev())
             .filter(|tip| tip.received_at + min_age <= now && tip.batch.height > polled_height)
             .collect();
-        tips.sort_by_key(|tip| (now - tip.received_at).abs_diff(self.predicted_age));
-        tips
+        let predicted_age = self.predicted_age;
+        let is_young = move |tip: &EarlyTip| now - tip.received_at + age_margin < predicted_age;
+        tips.sort_by_key(|tip| {
+            (
+                is_young(tip),
+                (now - tip.received_at).abs_diff(predicted_age),
+            )
+        });
+        let indexes = usize::from(self.polled.is_some())..;
+        indexes.zip(tips).map(move |(index, tip)| {
+            let is_young = is_young(tip);
+            (TipRank { is_young, index }, tip)
+        })
     }
 
     fn get_due_time(&self) -> Option<Duration> {
@@ -262,6 +284,12 @@ mod tests {
     #[test]
     fn busy_lane_gets_the_unused_capacity_around_its_predicted_age() {
         assert_eq!(select_heights([5, 50]), [vec![8, 9, 10, 11, 12], vec![1]]);
+    }
+
+    #[test]
+    fn young_tip_gets_only_spare_capacity() {
+        assert_eq!(select_heights([40, 40]), [vec![1, 2], vec![1, 2]]);
+        assert_eq!(select_heights([5, 40]), [vec![8, 9, 10, 11, 12], vec![1]]);
     }
 
     #[test]

@@ -77,14 +77,26 @@ impl PollTally {
         now: Duration,
     ) {
         if self.responders.insert(attestation.signer) {
-            for (index, count) in self.bit_counts.iter_mut().enumerate() {
-                *count += usize::from(attestation.held.get_bit(index));
-            }
-            self.attestations.push(attestation);
+            self.insert_attestation(attestation);
             if self.responders.len() == quorum {
                 self.quorum_at = Some(now);
             }
         }
+    }
+
+    /// Counts a responder's updated answer instead of its last one. The poll must be open, so that no
+    /// update causes a further verification.
+    pub fn replace_attestation(&mut self, attestation: SignedAttestation) {
+        self.remove_attestations(&[attestation.signer]);
+        self.verified.remove(attestation.signer);
+        self.insert_attestation(attestation);
+    }
+
+    fn insert_attestation(&mut self, attestation: SignedAttestation) {
+        for (index, count) in self.bit_counts.iter_mut().enumerate() {
+            *count += usize::from(attestation.held.get_bit(index));
+        }
+        self.attestations.push(attestation);
     }
 
     /// Returns until when to wait for further answers, once a quorum has answered. The first q

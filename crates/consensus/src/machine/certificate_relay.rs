@@ -52,6 +52,7 @@ impl Consensus {
     ) -> Verdict {
         match self.view.certificates.get_mut(&sender) {
             Some(cache) => {
+                self.view.answer_updates.forget_poll(poll);
                 cache.insert_attestations(&self.committee, poll, attestations, sender == self.index)
             }
             None => Ok(()),

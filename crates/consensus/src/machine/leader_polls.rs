@@ -117,23 +117,22 @@ impl Consensus {
     ) -> Verdict {
         let (quorum, now) = (self.settings.quorum, self.clock.now);
         if let Some(polling) = self.get_polling()
-            && let Some(tally) = polling
-                .tallies
-                .iter_mut()
-                .find(|tally| tally.digest == attestation.poll)
+            && let Some((index, tally)) = (polling.tallies.iter_mut().enumerate())
+                .find(|(_, tally)| tally.digest == attestation.poll)
         {
             if !attestation.held.matches_poll(&tally.poll) {
                 return Err(Violation::Attestation);
             }
-            tally.add_attestation(
-                SignedAttestation {
-                    signer,
-                    held: attestation.held,
-                    signature,
-                },
-                quorum,
-                now,
-            );
+            let signed = SignedAttestation {
+                signer,
+                held: attestation.held,
+                signature,
+            };
+            if !tally.responders.contains(signer) {
+                tally.add_attestation(signed, quorum, now);
+            } else if index < polling.open_count {
+                tally.replace_attestation(signed);
+            }
         }
         Ok(())
     }

@@ -109,3 +109,21 @@ fn complaints_keep_up_with_a_lane_whose_false_acknowledgers_do_not_attest() {
     // The sustained bound of docs/protocol.md counts from the time at which all hold a batch.
     assert!(latency < milliseconds(BULK_DELAY_MS + 600), "{latency:?}");
 }
+
+/// The polls reach one of the three needed validators 60 ms late. The batches that the other two receive in
+/// that time must not wait for a later poll.
+#[test]
+fn poll_with_exactly_a_quorum_certifies_the_batches_that_arrive_while_it_is_open() {
+    let mut cluster = start_idle_cluster(100);
+    let (absent, distant) = (cluster.list_last_leaders(2), cluster.get_leader(2));
+    cluster.active_lanes = vec![cluster.get_leader(1)];
+    cluster.bulk_delay = milliseconds(100);
+    cluster.filter = Box::new(move |sender, target, message| match message {
+        _ if absent.contains(&sender) => None,
+        Message::Poll { .. } if target == distant => Some(milliseconds(60)),
+        _ => Some(Duration::ZERO),
+    });
+    cluster.run_for(milliseconds(3_000));
+    let latency = cluster.measure_latency(milliseconds(1_000));
+    assert!(latency <= milliseconds(300), "{latency:?}");
+}

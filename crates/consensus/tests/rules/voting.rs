@@ -412,6 +412,47 @@ fn only_a_poll_within_the_clock_skew_is_answered() {
 }
 
 #[test]
+fn answer_is_updated_only_without_a_fast_quorum_and_before_the_certificate() {
+    for (absent_count, has_certificate, expected_count) in
+        [(0, false, 1), (2, false, 2), (2, true, 1)]
+    {
+        let mut subject = Subject::start_in_view_one();
+        let leader = subject.machine.get_status().leader;
+        let peers = subject.list_peers().into_iter();
+        for peer in peers.filter(|&peer| peer != leader).take(absent_count) {
+            subject.apply_input(Input::Disconnected(peer));
+        }
+        let poll = Poll {
+            timestamp_ms: subject.get_time().wall_ms,
+            candidates: vec![BATCH],
+        };
+        let digest = poll.compute_digest();
+        subject.receive_from_leader(Message::Poll { poll });
+        subject.apply_input(Input::Held(BATCH));
+        if has_certificate {
+            subject.receive_from_leader(Message::Availability {
+                poll: digest,
+                attestations: Vec::new(),
+            });
+        }
+        subject.advance_time(100);
+        let is_answer = |action: &&Action| {
+            matches!(
+                action,
+                Action::Send {
+                    message: Message::Attest { .. },
+                    ..
+                }
+            )
+        };
+        assert_eq!(
+            subject.actions.iter().filter(is_answer).count(),
+            expected_count
+        );
+    }
+}
+
+#[test]
 fn an_invalid_certificate_mutes_its_sender() {
     let (mut subject, block) = propose_first_block();
     let mut certificate = subject.network.certify_statement(Vote(block.get_ref()));

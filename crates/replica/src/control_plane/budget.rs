@@ -21,7 +21,7 @@ const PACKET_COST_BYTES: u64 = 1_152;
 /// An echo, a vote, a commit vote or an acknowledgement.
 const SMALL_MESSAGE_BYTES: u64 = 256;
 /// Per interval: three acceptances, each with two echoes, a vote and a commit vote; two attestations;
-/// eight acknowledgements.
+/// eight acknowledgements. Updated attestations use the part of the large messages that only a leader sends.
 const SMALL_MESSAGES_PER_INTERVAL: u64 = 22;
 /// Per interval: two locks; a leader's poll, certificate and proposal, and the complaints that it orders.
 const LARGE_MESSAGES_PER_INTERVAL: u64 = 12;
