@@ -57,6 +57,8 @@ pub(crate) struct Statuses {
     announcers: HashMap<ShortId, ValidatorSet>,
     /// For each lane, the start and the end of this node's subscription to its announcements.
     subscriptions: Vec<(Duration, Duration)>,
+    /// See [`crate::Input::ReadDelay`]. A peer whose status may be unread is not silent.
+    pub read_delay: Duration,
 }
 
 impl Statuses {
@@ -65,6 +67,7 @@ impl Statuses {
             peers: vec![Peer::default(); peer_count],
             announcers: HashMap::new(),
             subscriptions: vec![Default::default(); lane_count],
+            read_delay: Duration::ZERO,
         }
     }
 
@@ -130,7 +133,8 @@ impl Statuses {
     }
 
     pub fn is_responsive(&self, now: Duration, peer: PeerIndex, scores: &PeerScores) -> bool {
-        now < self.peers[peer].heard_at + scores.get_round_trip(peer) + SILENCE_TIMEOUT
+        let timeout = scores.get_round_trip(peer) + SILENCE_TIMEOUT + self.read_delay;
+        now < self.peers[peer].heard_at + timeout
     }
 
     pub fn get_assembled_height(&self, peer: PeerIndex) -> Option<Height> {

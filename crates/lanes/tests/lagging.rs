@@ -550,3 +550,41 @@ fn ledger_keeps_its_rate_while_a_validator_catches_up_beside_f_liars() {
     });
     assert!(share > 0.9, "{share} of the load is ordered");
 }
+
+/// Three of seven validators have delays of 0.6 to 1.8 s. They request one old batch, and later lose single pushes.
+#[test]
+fn share_recovers_when_distant_validators_request_no_more_old_batches() {
+    const FIRST_DISTANT: usize = 4;
+    let mut load = Load::with_link(7, 12.5e6, 0, |node, peer| match node >= FIRST_DISTANT {
+        true => 600 + (node + 2 * peer) as u64 % 4 * 400,
+        false => 10,
+    });
+    (load.owners[..FIRST_DISTANT].iter_mut()).for_each(|owner| owner.bytes_per_second = 1e6);
+    load.own_quota_bytes = 1_000_000;
+    load.run_for_ms(20_000);
+    let range = BatchRange::from(*load.cluster.nodes[0].held.keys().next().unwrap());
+    let fetch = Message::Fetch {
+        ranges: vec![(Ticket(1), range)],
+        is_urgent: true,
+    };
+    for (node, peer) in
+        (0..FIRST_DISTANT).flat_map(|node| (FIRST_DISTANT..7).map(move |peer| (node, peer)))
+    {
+        (load.cluster).deliver_input(node, Input::Message(PeerIndex(peer), fetch.clone()));
+    }
+    load.run_for_ms(100);
+    let get_share = |load: &Load, node: usize| {
+        (load.cluster.nodes[node].machine.get_traffic()).starvation_share
+    };
+    assert!(get_share(&load, 0) < 0.2);
+
+    let mut push_count = 0;
+    load.cluster.filter = Box::new(move |_, receiver, message| {
+        let is_push = matches!(message, Message::Batch { .. }) && receiver >= FIRST_DISTANT;
+        push_count += usize::from(is_push);
+        (!is_push || push_count % 1_000 != 0).then_some(message)
+    });
+    load.run_for_ms(150_000);
+    let shares = [0, 1, 2, 3].map(|node| get_share(&load, node));
+    assert_eq!(shares, [0.6; 4], "the share has not recovered");
+}

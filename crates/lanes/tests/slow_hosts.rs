@@ -73,3 +73,17 @@ fn validator_that_pauses_its_reading_requests_nothing_that_is_in_its_sockets() {
     }
     assert_caught_up(&load, 1_000_000);
 }
+
+#[test]
+fn owner_that_pauses_its_reading_takes_no_peer_for_silent() {
+    const OWNER: usize = 1;
+    let mut load = create_load(0);
+    for (bytes_per_second, duration_ms) in [(1e9, 100), (0.0, 700), (160e6, 1_500)] {
+        let readers = load.cluster.slow_readers.entry(OWNER);
+        (readers.or_insert(SlowReader::new(0.0))).bytes_per_second = bytes_per_second;
+        load.run_for_ms(duration_ms);
+    }
+    let nodes = load.cluster.nodes.iter();
+    let fetched_bytes = nodes.map(|node| node.machine.get_traffic().get_bytes(Cause::Fetched));
+    assert_eq!(fetched_bytes.sum::<u64>(), 0);
+}
