@@ -265,3 +265,15 @@ fn delays_are_normal_a_second_after_31_of_64_validators_crash() {
         assert!(assembly_delays.max().unwrap() < limit_ms * MILLISECOND);
     }
 }
+
+/// Each lane's 16 copies take 112 MB/s, and the budget is 96.
+#[test]
+fn lanes_beyond_their_budgets_reach_a_bare_quorum_in_one_hop() {
+    let mut load = create_withholding_load(0.0, |_| 0, None);
+    load.run_for_ms(1_000);
+    set_rates(&mut load, 11, 0.0, LEDGER_BYTES_PER_SECOND);
+    load.run_for_ms(2_000);
+    let delays = (0..11).flat_map(|lane| load.list_holding_delays(lane, 2 * SECOND));
+    let longest = get_percentile(delays.collect(), 100);
+    assert!(longest < 100 * MILLISECOND, "{longest:?}");
+}
