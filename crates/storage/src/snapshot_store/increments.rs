@@ -4,18 +4,16 @@
 //! An increment has the final value of everything that changed in its range of heights, so it applies to the state
 //! at any height of that range. It is derived data, and the loader verifies the result against its certificate.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use crc_fast::{CrcAlgorithm, Digest};
 use vatrena_ledger::{AccountIndex, AccountState, Extent, Ledger, Workers};
-use vatrena_types::{Committee, Height, SequenceSet, StateCertificate};
+use vatrena_types::{Committee, Height, SequenceSet, StateCertificate, encode};
 
-use super::SnapshotWriter;
-use crate::{
-    create_directory, decode_checksummed, disk::DiskPath, error::IoContext,
-    files::encode_checksummed,
-};
+use super::{SnapshotWriter, WRITE_STEP_BYTES};
+use crate::{create_directory, decode_checksummed, disk::DiskPath, error::IoContext};
 
 const FORMAT_VERSION: u32 = 1;
 const FILE_PREFIX: &str = "increment-";
@@ -70,24 +68,6 @@ impl AccountPatches {
         (self.0).extend(
             accounts.map(|(&(index, extent), account)| (index, Patch::new(extent, &account))),
         );
-    }
-}
-
-impl BorshSerialize for AccountPatches {
-    /// Encodes the vector, and prefetches the sequences.
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        u32::try_from(self.0.len())
-            .map_err(io::Error::other)?
-            .serialize(writer)?;
-        for (position, patch) in self.0.iter().enumerate() {
-            let get_upcoming = |distance| match self.0.get(position + distance)? {
-                (_, Patch::Sequences(_, sequences)) => Some(sequences),
-                _ => None,
-            };
-            SequenceSet::prefetch_upcoming(get_upcoming);
-            patch.serialize(writer)?;
-        }
-        Ok(())
     }
 }
 
@@ -176,18 +156,48 @@ pub fn write_increment(
         "{FILE_PREFIX}{base_height}-{}",
         end.certificate.statement.height
     );
-    let bytes = encode_checksummed(FORMAT_VERSION, &(end, patches));
     create_directory(directory)?;
-    let total_bytes = measure_increment_bytes(directory) + bytes.len() as u64;
+    let mut total_bytes = measure_increment_bytes(directory);
     let free_bytes =
         (directory.measure_free_bytes()).with_path("measure the free space of", directory)?;
-    ensure!(
-        total_bytes <= free_bytes / FREE_SPACE_DIVISOR,
-        "the increments would take {total_bytes} bytes, and only {free_bytes} are free"
-    );
     let mut writer = SnapshotWriter::create_temporary(directory.clone(), TEMPORARY_FILE)?;
-    writer.append_bytes(&bytes, is_urgent)?;
+    let result = encode_in_steps(end, patches, |bytes| {
+        total_bytes += bytes.len() as u64;
+        ensure!(
+            total_bytes <= free_bytes / FREE_SPACE_DIVISOR,
+            "the increments would take at least {total_bytes} bytes, and only {free_bytes} are free"
+        );
+        writer.append_bytes(bytes, &is_urgent)
+    });
+    // If the file stays, the next increment truncates it.
+    result.inspect_err(|_| _ = writer.temporary_path.remove_file())?;
     writer.rename_file(&name)
+}
+
+/// Passes the checksummed [`Contents`] to `write_bytes` in steps. A buffer for the whole file took more time for
+/// its page faults than for its encoding.
+fn encode_in_steps(
+    end: IncrementEnd,
+    AccountPatches(patches): AccountPatches,
+    mut write_bytes: impl FnMut(&[u8]) -> Result<()>,
+) -> Result<()> {
+    let mut buffer = encode(&(FORMAT_VERSION, end, u32::try_from(patches.len())?));
+    let (mut checksum, mut patches) = (Digest::new(CrcAlgorithm::Crc32Iscsi), patches.into_iter());
+    while let Some(patch) = patches.next() {
+        SequenceSet::prefetch_upcoming(|distance| match patches.as_slice().get(distance)? {
+            (_, Patch::Sequences(_, sequences)) => Some(sequences),
+            _ => None,
+        });
+        patch.serialize(&mut buffer)?;
+        while buffer.len() >= WRITE_STEP_BYTES {
+            checksum.update(&buffer[..WRITE_STEP_BYTES]);
+            write_bytes(&buffer[..WRITE_STEP_BYTES])?;
+            buffer.drain(..WRITE_STEP_BYTES);
+        }
+    }
+    checksum.update(&buffer);
+    buffer.extend((checksum.finalize() as u32).to_le_bytes());
+    write_bytes(&buffer)
 }
 
 /// The increments that continue a state without a gap.
@@ -237,5 +247,38 @@ impl IncrementChain {
             }
         }
         Ok(last_end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_ledger::create_state_header;
+    use vatrena_types::{BlockHeader, testing::TestNetwork};
+
+    use super::*;
+    use crate::files::encode_checksummed;
+
+    #[test]
+    fn steps_form_the_checksummed_contents() {
+        let network = TestNetwork::new(1);
+        let block = BlockHeader::create_genesis(&network.committee);
+        let header = create_state_header(&block, vatrena_types::Digest::ZERO);
+        let end = IncrementEnd {
+            certificate: network.certify_statement(header).into(),
+            transaction_count: 7,
+        };
+        for patch_count in [0, 1, 200_000] {
+            let patches =
+                Vec::from_iter((0..patch_count).map(|index| (index, Patch::Balance(index.into()))));
+            let expected = encode_checksummed(FORMAT_VERSION, &(&end, &patches));
+            let mut steps = Vec::new();
+            let write_bytes = |bytes: &[u8]| {
+                steps.push(bytes.to_vec());
+                Ok(())
+            };
+            encode_in_steps(end.clone(), AccountPatches(patches), write_bytes).unwrap();
+            assert_eq!(steps.len(), expected.len().div_ceil(WRITE_STEP_BYTES));
+            assert!(steps.concat() == expected);
+        }
     }
 }
