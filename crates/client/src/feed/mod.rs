@@ -155,10 +155,22 @@ impl FeedReader {
     }
 
     async fn fetch_current_page(&mut self) -> Result<FeedPage, ReadError> {
-        self.close_stream();
         let deadline = self.client.compute_deadline();
+        // A stream keeps the link busy and shortens the proofs, but it proves no current height.
+        if self.behind_since.is_some()
+            && let Some(mut page) = self.continue_stream().await
+        {
+            page.is_superseded = true;
+            return Ok(page);
+        }
+        self.close_stream();
         let minimum_height = self.client.find_current_height(deadline).await?;
-        self.request_page(minimum_height, false, deadline).await
+        let started_at = Instant::now();
+        let page = self.request_page(minimum_height, false, deadline).await?;
+        if self.behind_since.is_some() {
+            self.open_stream(page.validator_index, started_at);
+        }
+        Ok(page)
     }
 
     async fn receive_page(&mut self) -> Result<FeedPage, ReadError> {
@@ -171,16 +183,22 @@ impl FeedReader {
         let page = self
             .request_page(self.client.get_high_water_mark(), true, deadline)
             .await?;
+        self.open_stream(page.validator_index, started_at);
+        Ok(page)
+    }
+
+    /// Continues at `node`, which has served the page that was requested at `started_at`.
+    fn open_stream(&mut self, node: NodeIndex, started_at: Instant) {
         // On a slow link, abandoned streams would crowd out the chosen one.
-        if self.is_link_fast(started_at) && !self.is_node_avoided(page.validator_index) {
+        if self.is_link_fast(started_at) && !self.is_node_avoided(node) {
+            let feed = (self.subject, self.checks_signatures);
             self.stream = Some(FeedStream::new(
                 self.client.get_group(),
-                page.validator_index,
-                (self.subject, self.checks_signatures),
+                node,
+                feed,
                 *self.cursor,
             ));
         }
-        Ok(page)
     }
 
     /// Returns whether a page of the full size, which was requested at `started_at`, has needed no hedge.

@@ -29,7 +29,7 @@ pub struct FeedPage {
     pub next_cursor: SavedCursor,
     /// On consecutive ranges. They show that `entries` is complete.
     pub(super) certificates: Vec<AssertionCertificate>,
-    /// Whether the client had seen a later block before it asked for the page.
+    /// Whether the page may lack a block that the caller must see, such as one that the client has verified.
     pub(super) is_superseded: bool,
     /// The node that delivered the page.
     pub validator_index: NodeIndex,

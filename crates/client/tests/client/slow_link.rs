@@ -1,6 +1,9 @@
 //! The log and feed readers behind a slow downlink, and timeouts at their extremes, in virtual time.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -134,6 +137,16 @@ async fn feed_reader_that_is_behind_stays_at_each_node_for_a_bounded_time() {
     let run_lengths = Vec::from_iter(runs.map(<[_]>::len));
     let longest = run_lengths.iter().max().unwrap();
     assert!((10..=22).contains(longest), "{run_lengths:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_up_to_the_present_streams_its_backlog_and_proves_its_end() {
+    let behavior = Behavior::ServeSingleEntries(Duration::from_millis(10));
+    let mock = start_with_large_blocks(&[behavior; 20]).await;
+    let pages = read_pages(&mock, &mock.create_client()).await;
+    assert!(pages.len() > 10);
+    // One for the first page, and one for the last.
+    assert_eq!(mock.pipeline.head_count.load(Ordering::Relaxed), 2);
 }
 
 #[tokio::test(start_paused = true)]
