@@ -31,7 +31,7 @@ largest burst so far, and each later one can touch a few more pages. The chance 
 ## Decision
 
 The program sets `arena_purge_min_size` to 64 KiB. That splits the huge pages of short-lived buffers: 74 MiB were left, against 420. The accounts and the state tree are never freed, so they should keep theirs, which were
-[the reason for huge pages](execution-pipeline.md#changes). The cost at the full rate was not measured.
+[the reason for huge pages](execution-pipeline.md#changes). The cost at the full rate was not measured. [A later measurement](bulk-data-path.md#the-allocator) lengthened the delay to 60 s.
 
 Returning memory at once saves another 270 MiB, but took 17 million page faults in 13 minutes instead of 0.6 million, and 40% more system time.
 

@@ -1,19 +1,11 @@
-//! The memory allocator, and when it returns freed memory to the kernel.
+//! The memory allocator.
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// By default mimalloc returns only whole free huge pages of 2 MiB. One live allocation then keeps the rest of its
-/// page resident, so each larger burst raises the resident memory for good; see `journal/resident-memory.md`.
-const MIN_PURGE_KIB: std::ffi::c_long = 64;
-
-pub fn configure_allocator() {
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_PURGE_KIB);
-}
-
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use vatrena_node::configure_allocator;
 
     fn read_resident_kib() -> usize {
         let status = std::fs::read_to_string("/proc/self/status").unwrap();

@@ -118,7 +118,7 @@ enum Command {
 }
 
 fn main() {
-    allocator::configure_allocator();
+    vatrena_node::configure_allocator();
     let command = Command::parse();
     let is_node = matches!(command, Command::Node(_) | Command::Gateway(_));
     let exit = run_command(command).unwrap_or_else(|error| {

@@ -2,6 +2,7 @@
 //!
 //! `docs/architecture.md` shows the path of one payment, and this crate's README lists the threads.
 
+mod allocator;
 mod archive_wait;
 mod bulk;
 mod chain;
@@ -37,6 +38,7 @@ mod wiring;
 
 pub use vatrena_keys::file as key_file;
 
+pub use allocator::configure_allocator;
 pub use hooks::Hooks;
 pub use identity::read_transport_key;
 pub use node::{Node, run_node};

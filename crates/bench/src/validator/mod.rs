@@ -24,6 +24,7 @@ const LIE_COUNT_SAVE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Runs `validator` of the plan in `directory` until SIGTERM.
 pub fn run_validator(directory: &RunDirectory, validator: usize) -> Result<()> {
+    vatrena_node::configure_allocator();
     let _logger = install_logger(LogFormat::Text)?;
     let workload = Plan::read_file(directory)?.workload;
     let genesis = read_genesis(&directory.get_genesis_path())?;
