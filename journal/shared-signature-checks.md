@@ -70,3 +70,30 @@ With q that takes as many as before. The survivor's backlog from before the cras
 A model that had not written the proof checked it, and found no counterexample. It found two faults in the code: a statement with a future height escaped the penalty of A2, and the reader did not compare the batches with the block.
 
 Verifying the skipped signatures later, on idle cores, was rejected. The receipt has been issued by then, so it adds only detection, which A3, the followers and `audit` already give. It would return all of the saved CPU time.
+
+## Measured
+
+One build of 2d4f38f5, with the mechanism switched off and on alternately. The machine had AVX-512 IFMA, and other jobs kept it at a load average of 70 to 350, so the latencies are noisy and many deferrals timed out.
+
+| Run | Figure | Off | On |
+|---|---|---|---|
+| One of 3 validators executes 1.8 million stored payments on 8 cores | Payments a second | 690,000; 713,000; 962,000 | 847,000; 1,115,000; 1,225,000 |
+| | `verify`, µs per payment | 3.71; 3.60; 3.32 | 0.04; 0.03; 0.44 |
+| 7 validators, 30,000 payments a second, 3,000 per block | `verify`, cores | 0.109; 0.103; 0.110 | 0.101; 0.083; 0.086 |
+| | Median settlement minus median commit, ms | 93; 69; 87 | 132; 83; 90 |
+| The same, with 60 ms more on the control links of 3 | `verify`, cores | 0.097; 0.109; 0.109 | 0.090; 0.064; 0.071 |
+| | Median settlement minus median commit, ms | 79; 104; 63 | 176; 143; 153 |
+| `local-slow-crash`, 18 s | Settlement p99, ms | 1,942; 1,801 | 1,170; 8,356 |
+
+The first row is the gain of skipping alone, and the second that of deferring. At best, deferring leaves 4 of 7 blocks to a validator, or 37 of 64. It costs 0.002 cores in `certifier`.
+
+`local-slow-crash` shows no gain, and can show little: once exactly a quorum is up, no validator has q others. Its slow run began at a load average of 256, took over a second per commit before any fault, and exceeded the workload's longest wait.
+
+Two lanes with forgeries beside a restart gave no violation. Nor did 52 seeds of the node simulator, over 8 scenarios, with every block counting as large.
+
+## What remains
+
+- **Late statements delay settlement.** Validators that send theirs just before the timeout add up to 200 ms to it, and get no penalty.
+- **With exactly a quorum up, every survivor verifies everything,** except for the blocks from before the crash.
+- **Verifying a batch when it arrives** would hide the wait for the statements, since it precedes finality by about 100 ms. It needs pools across lanes on the bulk plane, and was not built.
+- **A restarted validator states only the blocks that it has not replayed,** so after all have restarted, a node that catches up verifies the older ones.
