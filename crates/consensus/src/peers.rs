@@ -172,6 +172,11 @@ impl Peers {
         self.live.len() + 1 >= self.settings.quorum
     }
 
+    /// Returns whether E validators take part, this one included.
+    pub fn has_fast_quorum(&self) -> bool {
+        self.get_participants().len() + 1 >= self.settings.fast_quorum
+    }
+
     pub fn has_timely_quorum(&self) -> bool {
         self.timely.len() + 1 >= self.settings.quorum
     }

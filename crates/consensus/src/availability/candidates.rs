@@ -40,15 +40,6 @@ struct Lane {
     predicted_age: Duration,
 }
 
-/// The order in which early tips fill a poll.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct TipRank {
-    /// Whether it is more than the margin younger than predicted, and so only gets spare capacity.
-    is_young: bool,
-    /// Among the candidates of its lane: the announced one, and then by distance from the predicted age.
-    index: usize,
-}
-
 /// Why a batch is in a poll.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -64,17 +55,14 @@ pub(crate) type Selection = BTreeMap<BatchId, Origin>;
 #[derive(Debug)]
 pub(crate) struct Candidates {
     lanes: Vec<Lane>,
-    /// See [`TipRank::is_young`].
-    age_margin: Duration,
     /// No poll is worthwhile before this. It may be too early after candidates were dropped.
     due_at: Option<Duration>,
 }
 
 impl Candidates {
-    pub fn new(lane_count: usize, age_margin: Duration) -> Self {
+    pub fn new(lane_count: usize) -> Self {
         Self {
             lanes: vec![Lane::default(); lane_count],
-            age_margin,
             due_at: None,
         }
     }
@@ -160,9 +148,11 @@ impl Candidates {
 
     /// Selects one announced batch per lane, and fills the poll with the lanes' early tips in turn. So a busy
     /// lane gets the capacity that the others leave. Returns nothing if no candidate is likely to have a quorum.
+    /// An early tip may be `age_margin` younger than predicted.
     pub fn select_candidates(
         &mut self,
         now: Duration,
+        age_margin: Duration,
         is_live: impl Fn(ValidatorIndex) -> bool,
     ) -> Selection {
         for (owner, lane) in ValidatorIndex::enumerate(&mut self.lanes) {
@@ -182,7 +172,8 @@ impl Candidates {
         let mut ranked_tips = Vec::new();
         for lane in &mut self.lanes {
             selection.extend(lane.polled.map(|tip| (tip, Origin::Announced)));
-            ranked_tips.extend(lane.rank_early_tips(now, self.age_margin));
+            let first_rank = usize::from(lane.polled.is_some());
+            ranked_tips.extend((first_rank..).zip(lane.rank_early_tips(now, age_margin)));
         }
         ranked_tips.sort_by_key(|(rank, _)| *rank);
         for (_, tip) in ranked_tips.into_iter().take(capacity - selection.len()) {
@@ -194,30 +185,16 @@ impl Candidates {
 }
 
 impl Lane {
-    /// Returns the early tips above the polled batch that are at most twice `age_margin` younger than predicted.
-    fn rank_early_tips(
-        &mut self,
-        now: Duration,
-        age_margin: Duration,
-    ) -> impl Iterator<Item = (TipRank, &mut EarlyTip)> {
+    /// Returns the early tips above the polled batch that are at most `age_margin` younger than predicted.
+    /// The nearest to the predicted age is first.
+    fn rank_early_tips(&mut self, now: Duration, age_margin: Duration) -> Vec<&mut EarlyTip> {
         let polled_height = self.polled.map_or(0, |tip| tip.height);
-        let min_age = self.predicted_age.saturating_sub(2 * age_margin);
+        let min_age = self.predicted_age.saturating_sub(age_margin);
         let mut tips: Vec<_> = (self.early.iter_mut().rev())
             .filter(|tip| tip.received_at + min_age <= now && tip.batch.height > polled_height)
             .collect();
-        let predicted_age = self.predicted_age;
-        let is_young = move |tip: &EarlyTip| now - tip.received_at + age_margin < predicted_age;
-        tips.sort_by_key(|tip| {
-            (
-                is_young(tip),
-                (now - tip.received_at).abs_diff(predicted_age),
-            )
-        });
-        let indexes = usize::from(self.polled.is_some())..;
-        indexes.zip(tips).map(move |(index, tip)| {
-            let is_young = is_young(tip);
-            (TipRank { is_young, index }, tip)
-        })
+        tips.sort_by_key(|tip| (now - tip.received_at).abs_diff(self.predicted_age));
+        tips
     }
 
     fn get_due_time(&self) -> Option<Duration> {
@@ -244,13 +221,17 @@ mod tests {
             height,
             digest: Digest::default(),
         });
-        let mut candidates = Candidates::new(1, Duration::from_millis(5));
+        let mut candidates = Candidates::new(1);
         candidates.record_outcome(lane, Duration::from_secs(2), false);
         candidates.insert_early_tip(first, Duration::ZERO);
         candidates.insert_announced_tip(first, Duration::from_millis(30));
         candidates.cover_lane(lane, first.height);
         candidates.insert_early_tip(second, Duration::from_millis(100));
-        let selection = candidates.select_candidates(Duration::from_millis(130), |_| true);
+        let selection = candidates.select_candidates(
+            Duration::from_millis(130),
+            Duration::from_millis(5),
+            |_| true,
+        );
         let expected = Selection::from([(second, Origin::Early(Duration::from_millis(30)))]);
         assert_eq!(selection, expected);
     }
@@ -258,7 +239,7 @@ mod tests {
     /// Returns the heights per lane in a poll at 100 ms, if each lane has sealed a batch every
     /// `intervals_ms` from time 0 on, and its predicted age is 50 ms.
     fn select_heights<const N: usize>(intervals_ms: [u64; N]) -> [Vec<u64>; N] {
-        let mut candidates = Candidates::new(N, Duration::from_millis(17));
+        let mut candidates = Candidates::new(N);
         for (lane, interval_ms) in ValidatorIndex::enumerate(&intervals_ms) {
             candidates.lanes[lane].predicted_age = Duration::from_millis(50);
             for height in 1..=100 / interval_ms {
@@ -273,7 +254,11 @@ mod tests {
         }
         let mut heights = [const { Vec::new() }; N];
         for batch in candidates
-            .select_candidates(Duration::from_millis(100), |_| true)
+            .select_candidates(
+                Duration::from_millis(100),
+                Duration::from_millis(17),
+                |_| true,
+            )
             .keys()
         {
             heights[usize::from(batch.lane)].push(batch.height);
@@ -284,12 +269,6 @@ mod tests {
     #[test]
     fn busy_lane_gets_the_unused_capacity_around_its_predicted_age() {
         assert_eq!(select_heights([5, 50]), [vec![8, 9, 10, 11, 12], vec![1]]);
-    }
-
-    #[test]
-    fn young_tip_gets_only_spare_capacity() {
-        assert_eq!(select_heights([40, 40]), [vec![1, 2], vec![1, 2]]);
-        assert_eq!(select_heights([5, 40]), [vec![8, 9, 10, 11, 12], vec![1]]);
     }
 
     #[test]
@@ -312,7 +291,7 @@ mod tests {
             sealed_ms @ ..4_000 => sealed_ms + 450,
             sealed_ms => (sealed_ms + 50).max(4_450),
         };
-        let mut candidates = Candidates::new(1, convert(17));
+        let mut candidates = Candidates::new(1);
         let mut predicted_ages = Vec::new();
         for time_ms in (10..=5_500).step_by(10) {
             let now = convert(time_ms);
@@ -324,7 +303,7 @@ mod tests {
                 candidates.insert_announced_tip(create_id(height), now);
             }
             if time_ms % 50 == 0 {
-                for (batch, origin) in candidates.select_candidates(now, |_| true) {
+                for (batch, origin) in candidates.select_candidates(now, convert(17), |_| true) {
                     let has_quorum = get_quorum_ms(batch.height) <= time_ms;
                     if let Origin::Early(age) = origin {
                         candidates.record_outcome(lane, age, has_quorum);

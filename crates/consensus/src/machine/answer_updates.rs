@@ -42,7 +42,7 @@ impl AnswerUpdates {
 impl Consensus {
     /// Call after the first answer to the leader's `poll`.
     pub(super) fn schedule_answer_updates(&mut self, poll: Poll, digest: Digest) {
-        if self.peers.get_participants().len() + 1 >= self.settings.fast_quorum {
+        if self.peers.has_fast_quorum() {
             return;
         }
         let mut missing_batches = poll.candidates.clone();

@@ -38,9 +38,8 @@ pub(super) struct Polling {
 
 impl Polling {
     pub fn new(settings: &Settings) -> Self {
-        let age_margin = settings.get_min_block_interval() / 3;
         Self {
-            candidates: Candidates::new(settings.validator_count, age_margin),
+            candidates: Candidates::new(settings.validator_count),
             tallies: VecDeque::new(),
             open_count: 0,
             certified_tips: BTreeMap::new(),
@@ -153,9 +152,12 @@ impl Consensus {
         }
         let live = self.peers.get_live();
         let is_live = |owner| owner == self.index || live.contains(owner);
+        // Updated answers can certify younger batches.
+        let margin_count = 2 - u32::from(self.peers.has_fast_quorum());
+        let age_margin = margin_count * (self.settings.get_min_block_interval() / 3);
         let selection = polling
             .candidates
-            .select_candidates(self.clock.now, is_live);
+            .select_candidates(self.clock.now, age_margin, is_live);
         if selection.is_empty() {
             // Schedules the tick for the corrected due time.
             is_due(&mut self.clock, polling);
