@@ -73,6 +73,11 @@ impl FeedHedging {
         }
     }
 
+    /// Returns whether the last page has reached its node's head. Only then is a stream hedged.
+    pub fn is_at_head(&self) -> bool {
+        self.head.is_some()
+    }
+
     /// Returns the ms until the next hedge, unless a page arrives first.
     pub fn get_hedge_delay_ms(&self, now_ms: u64) -> Option<u64> {
         let now_ms = to_signed(now_ms);

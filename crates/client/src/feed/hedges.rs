@@ -8,10 +8,12 @@ use vatrena_load_control::{FeedHedging, HedgePage, HedgeVerdict};
 use vatrena_types::{FeedCursor, FeedSubject};
 
 use super::{FeedPage, stream::FeedStream};
-use crate::{ClientGroup, NodeError, clock::get_unix_time_ms};
+use crate::{ClientGroup, NodeError, NodeIndex, clock::get_unix_time_ms};
 
 /// A further hedge replaces the oldest one.
 const MAX_HEDGE_COUNT: usize = 2;
+/// A stream that fails at the head is replaced this often per page. The caller's single pages are hedged much later.
+const MAX_REPLACEMENT_COUNT: usize = 2;
 /// A hedge that has no verdict by then is closed with the next page.
 const HEDGE_TIMEOUT: Duration = Duration::from_millis(1_500);
 
@@ -33,7 +35,7 @@ impl StreamHedges {
         self.streams.clear();
     }
 
-    /// Returns the page after `cursor`, like [`FeedStream::receive_page`]. A hedge may have replaced `stream` then.
+    /// Returns the page after `cursor`, like [`FeedStream::receive_page`]. Another node may have replaced `stream` then.
     /// It is cancel-safe.
     pub async fn receive_page(
         &mut self,
@@ -42,6 +44,7 @@ impl StreamHedges {
         stream: &mut FeedStream,
         cursor: FeedCursor,
     ) -> Result<Option<FeedPage>, NodeError> {
+        let mut failed_nodes = Vec::new();
         loop {
             // A buffered page may have waited for the caller, which is no fault of the node.
             let delay_ms = (self.policy.get_hedge_delay_ms(get_unix_time_ms()))
@@ -49,7 +52,18 @@ impl StreamHedges {
             let timer = sleep(Duration::from_millis(delay_ms.unwrap_or_default()));
             let (index, result) = tokio::select! {
                 biased;
-                result = stream.receive_page() => return result,
+                result = stream.receive_page() => match result {
+                    Err(error) if failed_nodes.len() < MAX_REPLACEMENT_COUNT && self.policy.is_at_head() => {
+                        failed_nodes.push(stream.node);
+                        let Some(node) = self.choose_node(group, &failed_nodes) else {
+                            return Err(error);
+                        };
+                        group.context.record_error(stream.node, &error);
+                        *stream = FeedStream::new(group, node, feed, cursor);
+                        continue;
+                    }
+                    result => return result,
+                },
                 result = receive_any_page(&mut self.streams) => result,
                 () = timer, if delay_ms.is_some() => {
                     self.start_hedge(group, feed, stream, cursor);
@@ -92,15 +106,20 @@ impl StreamHedges {
         cursor: FeedCursor,
     ) {
         self.policy.record_hedge(get_unix_time_ms());
-        let is_used =
-            |node| node == stream.node || self.streams.iter().any(|(hedge, _)| hedge.node == node);
-        let Some(node) = group.context.policy.lock().choose_reader(is_used) else {
+        let Some(node) = self.choose_node(group, &[stream.node]) else {
             return;
         };
         if self.streams.len() == MAX_HEDGE_COUNT {
             self.streams.remove(0);
         }
         (self.streams).push((FeedStream::new(group, node, feed, cursor), Instant::now()));
+    }
+
+    /// Draws a node that has no hedge, and is not among `excluded_nodes`.
+    fn choose_node(&self, group: &ClientGroup, excluded_nodes: &[NodeIndex]) -> Option<NodeIndex> {
+        let has_hedge = |node| self.streams.iter().any(|(hedge, _)| hedge.node == node);
+        (group.context.policy.lock())
+            .choose_reader(|node| excluded_nodes.contains(&node) || has_hedge(node))
     }
 }
 

@@ -217,7 +217,7 @@ impl FeedReader {
     /// Returns `None` if there is no stream, or it has ended, failed or stalled.
     async fn continue_stream(&mut self) -> Option<FeedPage> {
         let (stream, started_at) = (self.stream.as_mut()?, Instant::now());
-        let (node, was_buffered) = (stream.node, stream.has_buffered_page());
+        let was_buffered = stream.has_buffered_page();
         let page_timeout = PAGE_HEDGE_DELAY.min(self.client.get_timeout() / 2);
         let high_water_mark = self.client.get_high_water_mark();
         let (group, feed) = (
@@ -225,7 +225,8 @@ impl FeedReader {
             (self.subject, self.checks_signatures),
         );
         let page = self.hedges.receive_page(group, feed, stream, *self.cursor);
-        let mut page = match timeout(page_timeout, page).await {
+        let (result, node) = (timeout(page_timeout, page).await, stream.node);
+        let mut page = match result {
             Ok(Ok(page)) => page?,
             result => {
                 match result {

@@ -465,6 +465,11 @@ impl Ledger for MockValidator {
                 sleep(delay).await;
             }
             Behavior::DelayPages(delay) => sleep(delay).await,
+            Behavior::LagFeed(_) => {
+                while request.start.unwrap().height > self.get_feed_height() {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            }
             _ => {}
         }
         let (start, height) = (
