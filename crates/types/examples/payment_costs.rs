@@ -121,7 +121,7 @@ fn main() {
         measure_decoding();
     }
     let payments = sign_payments(|_| 256, false);
-    let mut checks = Vec::from_iter(payments.iter().map(Transaction::get_signature_check));
+    let checks = Vec::from_iter(payments.iter().map(Transaction::get_signature_check));
     if is_selected("verify") {
         for backend in [BatchBackend::Commonware, BatchBackend::Dalek] {
             print!("{backend:?}:");
@@ -137,16 +137,24 @@ fn main() {
         }
     }
     if is_selected("invalid") {
-        let invalid = Signature([0; 64]);
-        for interval in [1_000, 10, 1] {
-            (checks.iter_mut().step_by(interval)).for_each(|check| check.signature = &invalid);
-            print!("one invalid signature in {interval}:");
-            for size in [33, 128, 2_000] {
-                measure_checks(&checks[..4_000], size, |checks| {
-                    _ = black_box(find_invalid_signatures(checks))
-                });
-            }
-            println!();
+        measure_isolation(&checks);
+    }
+}
+
+fn measure_isolation(valid_checks: &[SignatureCheck]) {
+    let invalid = Signature([0; 64]);
+    for interval in [8_000, 2_000, 128, 33, 8, 1] {
+        let mut checks = valid_checks.to_vec();
+        (checks.iter_mut().step_by(interval)).for_each(|check| check.signature = &invalid);
+        print!("one invalid signature in {interval}:");
+        for size in [33, 128, 2_000, 8_000]
+            .into_iter()
+            .filter(|&size| size >= interval)
+        {
+            measure_checks(&checks, size, |checks| {
+                black_box(find_invalid_signatures(checks));
+            });
         }
+        println!();
     }
 }
