@@ -198,14 +198,24 @@ impl Batch {
     pub fn decode(bytes: Bytes) -> Result<Self, BatchError> {
         let signed_header = SignedBatchHeader::decode_prefix(&bytes)?;
         let header = &signed_header.header;
-        let encodings =
-            split_body(&bytes, header.transaction_count).ok_or(BatchError::BodyMismatch)?;
-        let encodings = encodings
-            .into_iter()
-            .map(|encoding| bytes.slice_ref(encoding));
-        let transactions = Transaction::decode_all(encodings)
-            .map_err(|(index, source)| BatchError::Transaction { index, source })?;
-        if merkle::compute_root(Transaction::hash_leaves(&transactions)) != header.transactions_root
+        // The declared count is not trusted for the allocation; no transaction is under 128 bytes.
+        let mut transactions =
+            Vec::with_capacity((header.transaction_count as usize).min(bytes.len() / 128));
+        let mut remainder = &bytes[SignedBatchHeader::ENCODED_BYTES..];
+        while let Some((length, after_length)) = remainder.split_first_chunk() {
+            let (encoded, after_transaction) = after_length
+                .split_at_checked(u32::from_le_bytes(*length) as usize)
+                .ok_or(BatchError::BodyMismatch)?;
+            let index = transactions.len();
+            let transaction = Transaction::decode(bytes.slice_ref(encoded));
+            transactions
+                .push(transaction.map_err(|source| BatchError::Transaction { index, source })?);
+            remainder = after_transaction;
+        }
+        if !remainder.is_empty()
+            || transactions.len() != header.transaction_count as usize
+            || merkle::compute_root(Transaction::hash_leaves(&transactions))
+                != header.transactions_root
         {
             return Err(BatchError::BodyMismatch);
         }
@@ -304,20 +314,4 @@ impl Batch {
             ))),
         }
     }
-}
-
-/// Returns the encodings of the transactions of `batch_bytes`, if it has exactly `transaction_count`.
-fn split_body(batch_bytes: &[u8], transaction_count: u32) -> Option<Vec<&[u8]>> {
-    // The declared count is not trusted for the allocations; no transaction is under 128 bytes.
-    if transaction_count as usize > batch_bytes.len() / 128 {
-        return None;
-    }
-    let mut encodings = Vec::with_capacity(transaction_count as usize);
-    let mut remainder = &batch_bytes[SignedBatchHeader::ENCODED_BYTES..];
-    for _ in 0..transaction_count {
-        let (length, after_length) = remainder.split_first_chunk()?;
-        remainder = after_length;
-        encodings.push(remainder.split_off(..u32::from_le_bytes(*length) as usize)?);
-    }
-    remainder.is_empty().then_some(encodings)
 }

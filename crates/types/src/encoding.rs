@@ -32,15 +32,6 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     borsh::from_slice(bytes).map_err(DecodeError::new::<T>)
 }
 
-/// Bytes that are encoded without their length.
-pub(crate) struct RawBytes<'a>(pub &'a [u8]);
-
-impl BorshSerialize for RawBytes<'_> {
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        writer.write_all(self.0)
-    }
-}
-
 /// Converts a validation failure inside a `BorshDeserialize` implementation.
 pub(crate) fn to_io_error(reason: impl ToString) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, reason.to_string())

@@ -22,10 +22,7 @@ pub use self::plaintext::Plaintext;
 use crate::{
     AccountId, BusinessDateError, Claim, Day, DecodeError, Digest, FollowUp, IdNamespace,
     MessageSigner, PaymentDetails, PaymentHeader, PaymentId, PublicKey, SecretKey, Signature,
-    SignatureCheck, decode, encode,
-    encoding::{RawBytes, to_io_error},
-    merkle,
-    payment_ids::ClaimedIds,
+    SignatureCheck, decode, encode, encoding::to_io_error, merkle, payment_ids::ClaimedIds,
     verify_signatures,
 };
 
@@ -410,34 +407,6 @@ impl Transaction {
 
     /// Parses and hashes `bytes` without copying the remittance.
     pub fn decode(bytes: Bytes) -> Result<Self, TransactionError> {
-        let mut transaction = Self::parse_fields(bytes)?;
-        transaction.id = Digest::hash_bytes(DOMAIN, transaction.get_signed_bytes().0);
-        Ok(transaction)
-    }
-
-    /// Like [`Self::decode`] for each of `encodings`, but hashes those of equal length together. An error has
-    /// the index of the first malformed one.
-    pub(crate) fn decode_all(
-        encodings: impl ExactSizeIterator<Item = Bytes>,
-    ) -> Result<Vec<Self>, (usize, TransactionError)> {
-        let mut transactions = Vec::with_capacity(encodings.len());
-        for (index, bytes) in encodings.enumerate() {
-            transactions.push(Self::parse_fields(bytes).map_err(|error| (index, error))?);
-        }
-        let ids = Digest::hash_values(DOMAIN, transactions.iter().map(Self::get_signed_bytes));
-        for (transaction, id) in transactions.iter_mut().zip(ids) {
-            transaction.id = id;
-        }
-        Ok(transactions)
-    }
-
-    fn get_signed_bytes(&self) -> RawBytes<'_> {
-        RawBytes(&self.bytes[..self.bytes.len() - SIGNATURE_BYTES])
-    }
-
-    /// Leaves the id zero, for the caller to compute.
-    #[inline(always)]
-    fn parse_fields(bytes: Bytes) -> Result<Self, TransactionError> {
         if bytes.len() > MAX_TRANSACTION_BYTES {
             let (_, body) = <(u8, TransactionBody)>::deserialize(&mut &bytes[..])
                 .map_err(|_| TransactionError::TooLarge(bytes.len()))?;
@@ -465,7 +434,7 @@ impl Transaction {
             return Err(DecodeError::new::<Self>("the nonce is truncated").into());
         }
         Ok(Self {
-            id: Digest::ZERO,
+            id: Digest::hash_bytes(DOMAIN, signed),
             remittance_offset: remittance_offset as u32,
             extension,
             body,
