@@ -48,6 +48,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [Bounding what a peer can cause on the bulk plane](bulk-plane-bounds.md)
 - [A byte budget for the bulk plane](byte-budget.md)
 - [The cost of verifying signatures](signature-pooling.md)
+- [What one verification and one decoding cost](verification-and-decoding.md)
 - [Which validators check a batch, and in which order](verification-order.md)
 - [The collapse with f validators down, and signatures before execution](signatures-before-execution.md)
 - [Sharing the checks of signatures](shared-signature-checks.md)
