@@ -45,8 +45,6 @@ pub struct Load {
     pub owners: Vec<Owner>,
     /// The validators from this index on are Byzantine, and attest everything of each other.
     pub honest_count: usize,
-    /// This many validators attest every batch of an honest owner without holding it.
-    pub false_attester_count: usize,
     /// An owner with this many unordered bytes refuses payments.
     pub own_quota_bytes: usize,
     /// For each block from height 1, when it was finalized.
@@ -131,7 +129,6 @@ impl Load {
             cluster,
             owners: vec![Owner::default(); size],
             honest_count: size,
-            false_attester_count: 0,
             own_quota_bytes: OWN_QUOTA_BYTES,
             finality_times: Vec::new(),
             proposals: BTreeMap::new(),
@@ -246,8 +243,7 @@ impl Load {
         let (owner, nodes) = (&mut self.owners[lane], &self.cluster.nodes);
         let accomplice_count =
             usize::from(lane >= self.honest_count) * (nodes.len() - self.honest_count);
-        let holder_count = self.cluster.network.committee.get_quorum()
-            - accomplice_count.max(self.false_attester_count);
+        let holder_count = self.cluster.network.committee.get_quorum() - accomplice_count;
         let mut tip = None;
         while let Some(&(id, size_bytes, sealed_at)) = owner.unordered.front() {
             let honest_nodes = nodes[..self.honest_count].iter();

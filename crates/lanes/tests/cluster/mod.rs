@@ -70,8 +70,6 @@ pub struct Cluster {
     pub invalid_batches: BTreeSet<BatchId>,
     /// The addresses of the batches whose bodies are padding, which pass verification unread.
     padded_batches: BTreeSet<usize>,
-    /// Whether every other batch passes verification unread too.
-    pub skips_verification: bool,
     false_height: Option<Height>,
     link_bytes_per_second: f64,
     payment: Transaction,
@@ -101,7 +99,6 @@ impl Cluster {
             slow_readers: BTreeMap::new(),
             slow_disks: BTreeMap::new(),
             header_requesters: 0..0,
-            skips_verification: false,
             false_height: None,
             invalid_batches: BTreeSet::new(),
             padded_batches: BTreeSet::new(),
@@ -367,8 +364,7 @@ impl Cluster {
                 self.deliver_input(index, Input::Invalid(id))
             }
             Action::Verify { id, bytes, .. }
-                if self.skips_verification
-                    || self.padded_batches.contains(&bytes.as_ptr().addr()) =>
+                if self.padded_batches.contains(&bytes.as_ptr().addr()) =>
             {
                 self.store_batch(index, id, bytes)
             }
