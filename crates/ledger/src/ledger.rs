@@ -54,7 +54,7 @@ impl Execution {
     }
 }
 
-/// All accounts. Takes about 170 bytes per account.
+/// All accounts. Takes about 175 bytes per account.
 #[derive(Debug, Clone, Default)]
 pub struct Ledger {
     /// The leaves of the state tree: the accounts, and the pages of reservations.
