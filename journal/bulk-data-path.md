@@ -61,6 +61,25 @@ Two validators at 25,000 payments a second, in seconds 65 to 127 of one run each
 
 The total CPU time varied by more than that. A run of under a minute now sees no purge at all.
 
+## On hosts
+
+One run of `main` each, on the median of 64 validators. The second build also has other changes.
+
+| | c3da6256 | With the direct writes |
+|---|---|---|
+| `batch-writer`, millicores | 253 | 138 |
+| The mean sync, ms | 1.9 | 1.3 |
+| Disk reads, MB/s | 0.3 | 0.5 |
+| `bulk`, millicores | 290 | 338 |
+| Sealing to a quorum, mean in ms | 85 | 89 |
+
+The rise of `bulk` is mostly in `memmove`, from 26 to 56. In that run the unchanged AES-GCM was 40% slower too, and `memmove` in `control` and `api` 70%. So the hosts were probably slower, but no run has shown that; on one machine `bulk` did not rise.
+
+## What is left
+
+`bulk` copies a received batch in the kernel, into rustls, within rustls as its buffer grows, out of it, and into the batch. The unbuffered API of rustls would remove two of those copies, but needs another handshake loop.
+The benchmark's shaper adds two more.
+
 ## Not a lever
 
 - **The 120,000 TCP segments a second** are those of the tunnel between the virtual machines. A validator's own sockets send about 15,000 packets a second, of 5.6 kB on average.
