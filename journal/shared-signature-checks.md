@@ -91,9 +91,22 @@ The first row is the gain of skipping alone, and the second that of deferring. A
 
 Two lanes with forgeries beside a restart gave no violation. Nor did 52 seeds of the node simulator, over 8 scenarios, with every block counting as large.
 
+### On 64 hosts
+
+One run each at 150,000 payments a second, with other changes of that hour. The last two columns are from one set of hosts. On it, AVX-512 code took about half as long again in other threads too, so its CPU was probably another model. Figures are of the median validator.
+
+| | Before, on other hosts | `main` | `main-crash`, after the crash |
+|---|---|---|---|
+| Signatures skipped | 0 | 30%; 19% at least, and all of them in three laggards | None can be |
+| `verify`, cores | 0.60 | 0.66 | 0.97 |
+| From stored to executed, ms | 26 | 73 | 53, in larger blocks |
+| From stored to certified, ms | 46 | 117 | 405 |
+
+So deferring saves about 0.3 cores of 2.8 on those hosts, by calculation from the share, and adds up to 70 ms to the median settlement. No run has compared it with itself switched off on the same hosts.
+
 ## What remains
 
 - **Late statements delay settlement.** Validators that send theirs just before the timeout add up to 200 ms to it, and get no penalty.
-- **With exactly a quorum up, every survivor verifies everything,** except for the blocks from before the crash.
-- **Verifying a batch when it arrives** would hide the wait for the statements, since it precedes finality by about 100 ms. It needs pools across lanes on the bulk plane, and was not built.
+- **With exactly a quorum up, every survivor verifies everything,** except for the blocks from before the crash. In `main-crash` the slowest one executed 230 ms after the median, and every settlement waited for it.
+- **Verifying a batch when it arrives** would hide the wait for the statements, since it precedes finality by about 100 ms. It would also take the check off the path of a settlement with 31 down. It needs pools across lanes on the bulk plane, and was not built.
 - **A restarted validator states only the blocks that it has not replayed,** so after all have restarted, a node that catches up verifies the older ones.
