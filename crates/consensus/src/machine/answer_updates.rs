@@ -1,7 +1,7 @@
 //! Updated answers to the leader's polls (A3), while too few validators take part for fast votes.
 //!
 //! A poll then stays open for the slowest round trip, and a batch needs nearly every answer. With updates it also
-//! certifies the batches that the other validators receive meanwhile. See `journal/bare-quorum.md`.
+//! certifies the batches that the other validators receive meanwhile. See `journal/poll-contents.md`.
 
 use std::{collections::VecDeque, time::Duration};
 
