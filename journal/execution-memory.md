@@ -67,5 +67,5 @@ The last row is the gain of the reads that span blocks; six threads then read al
 
 No function of the executor has over 15% of it; the largest is the lookahead's wait for memory, and then SHA-256. In a backlog, the checkpoints that wait for the hasher share their ranges, so the executor copies those again.
 
-SHA-256 is 45% of the state hasher, or 0.38 µs. That follows from the tree and from the checkpoint every 100 ms, which [current balances](current-balances.md) need.
+SHA-256 is 45% of the state hasher, or about 0.35 µs. That follows from the tree and from the checkpoint every 100 ms, which [current balances](current-balances.md) need.
 A longer window under load is the next lever, and a change of the protocol.
