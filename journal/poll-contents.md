@@ -47,6 +47,22 @@ With all 24 up, the latency did not change beyond the noise.
 - The control thread passes result signatures and freshness messages on at most every four wake intervals, after its writes. With 40 validators on 16 saturated cores, the wake-ups a second of `certifier` fell from 309-327 to 272-279, and those of `freshness` from 312-334 to 286-294. CPU time fell by 1 to 9% in two of three pairs, and rose by 4 to 7% in the third.
 - Failed dials repeat on a common grid of 50 ms. With 11 of 24 down, the two connecting threads fell from 12 to 8-10 millicores. On hosts with 31 down they took 77 before.
 
+## On hosts
+
+Single runs of df2a5d03 on slower processors, so they show no gain in latency over the run above. The time from a batch's quorum of acknowledgements to its block's timestamp follows the leader's host:
+
+| Build | The leader's steal | That time, ms |
+|---|---|---|
+| c3da6256 | 5% | 14 |
+| df2a5d03 | 3%; 6% | 21; 16 |
+| | 17% | 24 |
+| | 34% | 37 |
+
+The simulator agrees. With 32 validators, a starved first leader gave 191 / 270 before the changes and 190 / 261 after, against 150 / 215 and 147 / 206 with another leader. Whether the slower processors explain the second row is not measured.
+Waking and being woken fell from 63 to 54 millicores in `control`, `freshness` and `certifier` together.
+
+With 31 down, the commit took 528 / 897. A batch needed 220 to reach every survivor, two of which had a steal over 40%. Its block followed after 35, and voting took 246.
+
 ## What failed
 
 - **Deferring complaints.** On noisy links, owners poll for complaints up to eight times a second under a correct leader, which adds up to a quarter to the packets. Holding a complaint back until 2h after its poll, and sending the polls lazily, keeps the bound of Theorem 5, and gained nothing: 149 / 207 against 149 / 209.
@@ -58,5 +74,6 @@ With all 24 up, the latency did not change beyond the noise.
 
 - **The hop.** It takes 14 ms under load, on links of 4. The control thread's 0.24 cores are flat: 25% is waking and being woken, 10% signatures, and no function of the protocol exceeds 1.5%.
   A block needs three packets per pair of validators. The lock is one of them and 80% of the bytes, and S2 needs it in a packet of its own.
+- **A leader on a starved host** costs 20 to 40 ms, and stays unless it misses a deadline. [fixed-deadlines.md](fixed-deadlines.md) says why it does not resign.
 - **With exactly a quorum,** voting takes Δ and three hops of the slowest host: 182 ms on idle hosts.
 - `load_beyond_the_links_keeps_goodput_and_is_over_within_seconds` failed once, when younger batches were polled on healthy networks too. Its bound on the worst second held in 9 of 16 seeds then, and in 11 with the original polls, at the same mean goodput.
