@@ -92,6 +92,13 @@ impl Denials {
         nodes.iter().flat_map(|nodes| nodes.iter()).collect()
     }
 
+    /// Returns how many calls of one read, counted from its first, repeat no other call. It is twice the nodes that
+    /// have denied the scope, up to a quorum. So q denials take about log2(q) round trips, and one false denial adds one call.
+    pub fn count_required_calls(&self, group: &ClientGroup) -> usize {
+        let denial_count = self.of_scope.get_nodes(group).len();
+        (2 * denial_count).min(group.get_witness_count()).max(1)
+    }
+
     /// Returns [`NodeError::AccessDenied`] or [`NodeError::InvalidCredential`] if `error` completes a quorum of
     /// such denials. [`NodeError::UnsupportedProtocol`] is proven, so it is returned at once.
     pub fn record_error(

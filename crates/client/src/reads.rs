@@ -343,13 +343,21 @@ impl Client {
         let mut call_count = calls.len();
         loop {
             let now = Instant::now();
-            while calls.len() <= hedge_count {
+            let required_call_count = denials.count_required_calls(group);
+            while calls.len() <= hedge_count || call_count < required_call_count {
                 let is_excluded = |index| {
                     let validator = ValidatorIndex(index);
                     asked.contains(validator) || failed.contains(validator)
                 };
-                let is_extra = call_count > 0;
-                let choice = group.context.policy.lock().choose_reader(is_excluded);
+                let is_extra = call_count >= required_call_count;
+                // A second denial of one node adds nothing to the quorum, so the other nodes come first.
+                let denying_nodes = denials.get_nodes(group);
+                let has_denied = |index| denying_nodes.contains(ValidatorIndex(index));
+                let choice = {
+                    let mut policy = group.context.policy.lock();
+                    (policy.choose_reader(|index| is_excluded(index) || has_denied(index)))
+                        .or_else(|| policy.choose_reader(is_excluded))
+                };
                 let Some(index) = choice.filter(|_| !is_extra || limiter.admit_extra_call(now))
                 else {
                     if calls.is_empty() {

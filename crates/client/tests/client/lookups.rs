@@ -12,7 +12,8 @@ use tokio::time::Instant;
 use tonic::Code;
 use vatrena_client::{Client, ClientGroup, ClientOptions, Credential, Grant, NodeError};
 use vatrena_types::{
-    Day, Digest, FeedSubject, Height, PaymentDetails, RecoveryRecord, SavedCursor, ValidatorIndex,
+    Claim, Day, Digest, FeedSubject, Height, PaymentDetails, RecoveryRecord, SavedCursor,
+    ValidatorIndex,
     testing::{TestNetwork, derive_key, parse_account},
 };
 
@@ -79,6 +80,25 @@ async fn a_quorum_of_equal_denials_tells_the_scope_from_the_credential() {
         let error = result.unwrap_err();
         assert!(error.is_access_denied(), "{error}");
         assert_eq!(error.is_outside_scope(), is_outside_scope, "{behaviors:?}");
+    }
+}
+
+/// The limit on repeated calls would admit the 15,000 further calls only within 13 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_calls_for_a_quorum_of_denials_are_not_limited_like_repeated_calls() {
+    let behaviors = [Behavior::FailLookups(Code::PermissionDenied); 31];
+    let mock = MockNetwork::start(behaviors.len(), &behaviors).await;
+    mock.append_payments(2);
+    let client = mock.create_group().create_client(ClientOptions {
+        timeout: Duration::from_secs(10),
+        ..ClientOptions::default()
+    });
+    let payer = parse_account(ACCOUNT_NAME);
+    let lookups = (0..1_000)
+        .map(|sequence| client.get_dated_settlement(Claim::Sequence { payer, sequence }, None));
+    for result in join_all(lookups).await {
+        let error = result.unwrap_err();
+        assert!(error.is_outside_scope(), "{error}");
     }
 }
 
