@@ -1,8 +1,12 @@
 //! Everything that precedes the first payment of a file: its accounts, its ids, and the checks that refuse it.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{TryStreamExt, stream};
+use tokio::task::JoinSet;
 use vatrena_client::Settled;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::{PaymentFile, Problems, ReasonCode};
@@ -14,7 +18,13 @@ use vatrena_types::{AccountId, Claim};
 
 use crate::accounts::AccountReader;
 use crate::sender::MAX_READS_IN_FLIGHT;
+use crate::window::SubmissionWindow;
 use crate::{KeySource, SendError, Sender};
+
+/// Each lookup of a sequence verifies a signature, so it is a task. The client queues reads beyond 4,096.
+const MAX_LOOKUP_TASKS: usize = 2_048;
+/// The window of those lookups grows up to a queueing delay of an eighth of this. Slower reads would be hedged.
+const LOOKUP_WINDOW_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// A file that has passed every check. [`Sender::send_rows`] pays it.
 pub struct PreparedFile {
@@ -242,15 +252,29 @@ impl Sender {
             (key.is_some() || payer.used_sequences.contains_sequence(sequence))
                 .then_some((index, transfer, sequence, key))
         }));
-        let look_up_sequence = |(index, transfer, sequence, key): (_, _, _, Option<_>)| async move {
-            let result = self.look_up_sequence(transfer, sequence, key).await;
-            (index, key.is_none(), result)
-        };
-        let mut lookups = stream::iter(candidates)
-            .map(look_up_sequence)
-            .buffer_unordered(MAX_READS_IN_FLIGHT);
+        let window = Arc::new(SubmissionWindow::new(LOOKUP_WINDOW_TIMEOUT));
+        let mut lookups = candidates
+            .into_iter()
+            .map(|(index, transfer, sequence, key)| {
+                let (sender, window, key) = (self.clone(), window.clone(), key.cloned());
+                async move {
+                    let permit = window.acquire_permit().await;
+                    let result = sender
+                        .look_up_sequence(transfer, sequence, key.as_ref())
+                        .await;
+                    // A failure ends all lookups, so the window need not refuse the waiting ones.
+                    (permit.expect("the window has recorded no timeout")).record_completion(true);
+                    (index, key.is_none(), result)
+                }
+            });
+        let mut tasks = JoinSet::new();
         let (genesis, mut problems) = (self.get_genesis(), Problems::default());
-        while let Some((index, is_used, result)) = lookups.next().await {
+        loop {
+            tasks.extend(lookups.by_ref().take(MAX_LOOKUP_TASKS - tasks.len()));
+            let Some(joined) = tasks.join_next().await else {
+                break;
+            };
+            let (index, is_used, result) = joined?;
             let row: &mut PlannedRow = &mut plan.rows[index];
             let settled = result?;
             if settled.is_none() && !is_used {
