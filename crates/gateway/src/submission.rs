@@ -26,7 +26,19 @@ type Report = (PaymentSummary, TransferStatus);
 /// A request whose agents and accounts are resolved by one snapshot.
 enum RequestPlan {
     Transfers(Plan),
-    References(ReferringMessage, Vec<Inquiry>),
+    References(ReferringMessage, Vec<PlannedInquiry>),
+}
+
+struct PlannedInquiry {
+    inquiry: Inquiry,
+    /// Set if `inquiry` answers a payment in [`Gateway::open_payments`].
+    answer: Option<PlannedAnswer>,
+}
+
+/// It holds no plaintext, since the other bank chooses the size of that, and `buffer_mib` does not count it.
+struct PlannedAnswer {
+    answer: Answer,
+    summary: PaymentSummary,
 }
 
 /// One request, with the state that it started from.
@@ -68,7 +80,7 @@ impl Gateway {
         let (message, reports) = match plan {
             RequestPlan::Transfers(plan) => submission.send_transfers(plan).await?,
             RequestPlan::References(message, inquiries) => {
-                submission.send_references(message, &inquiries).await?
+                submission.send_references(message, inquiries).await?
             }
         };
         for (_, status) in &reports {
@@ -133,7 +145,13 @@ impl Submission<'_> {
                 (self
                     .agent
                     .create_inquiries(message.message_type, references))
-                .map(|inquiries| RequestPlan::References(message, inquiries))
+                .map(|inquiries| {
+                    let inquiries = inquiries.into_iter().map(|inquiry| PlannedInquiry {
+                        answer: self.plan_open_answer(&inquiry),
+                        inquiry,
+                    });
+                    RequestPlan::References(message, inquiries.collect())
+                })
             }
         };
         plan.map_err(HttpError::create_invalid)
@@ -148,18 +166,42 @@ impl Submission<'_> {
             }
             RequestPlan::References(message, inquiries) => {
                 message.message_type != MessageType::StatusReport
-                    || (inquiries.iter()).any(|inquiry| self.find_open_payment(inquiry).is_none())
+                    || (inquiries.iter()).any(|planned| planned.answer.is_none())
             }
         }
     }
 
-    fn find_open_payment(self, answer: &Inquiry) -> Option<Transaction> {
-        let open_payments = &self.gateway.open_payments;
-        let (transaction, timestamp_ms) = open_payments.find_payment(
-            answer.get_reservation_key()?,
+    fn plan_open_answer(self, inquiry: &Inquiry) -> Option<PlannedAnswer> {
+        let rejection = match inquiry.reference.action {
+            Action::Accept => None,
+            Action::Reject(reason) => Some(reason),
+            Action::RequestStatus | Action::FollowUp(_) => return None,
+        };
+        let (transaction, timestamp_ms) = self.gateway.open_payments.find_payment(
+            inquiry.get_reservation_key()?,
             self.gateway.bank.client.get_group().get_keyring(),
         )?;
-        (self.agent.is_answer_to(answer, &transaction, timestamp_ms)).then_some(transaction)
+        (self.agent.is_answer_to(inquiry, &transaction, timestamp_ms))
+            .then(|| self.plan_answer(inquiry, &transaction, rejection))
+    }
+
+    fn plan_answer(
+        self,
+        inquiry: &Inquiry,
+        transaction: &Transaction,
+        rejection: Option<types::ReasonCode>,
+    ) -> PlannedAnswer {
+        let payee = transaction.get_body().operation.get_target();
+        PlannedAnswer {
+            answer: Answer {
+                member: self.agent.member,
+                payee: *payee.expect("a Reserve has a payee"),
+                payment: ReservationKey::from_transaction(transaction)
+                    .expect("a Reserve has an id"),
+                rejection,
+            },
+            summary: self.agent.summarize_original(inquiry, transaction),
+        }
     }
 
     async fn send_transfers(self, mut plan: Plan) -> Result<MessageReport, HttpError> {
@@ -195,16 +237,17 @@ impl Submission<'_> {
     async fn send_references(
         self,
         message: ReferringMessage,
-        inquiries: &[Inquiry],
+        mut inquiries: Vec<PlannedInquiry>,
     ) -> Result<MessageReport, HttpError> {
         let message_type = message.message_type;
         let check_agents = |inquiry| Box::pin(self.check_agents(message_type, inquiry));
-        let unresolved = (inquiries.iter()).filter(|inquiry| inquiry.agent_error.is_some());
+        let unresolved = (inquiries.iter().map(|planned| &planned.inquiry))
+            .filter(|inquiry| inquiry.agent_error.is_some());
         try_join_all(Vec::from_iter(unresolved.map(check_agents))).await?;
         let results = join_all(Vec::from_iter(
             inquiries
-                .iter()
-                .map(|inquiry| self.send_inquiry(message_type, inquiry)),
+                .iter_mut()
+                .map(|planned| self.send_inquiry(message_type, planned)),
         ))
         .await;
         // The statuses for an answer and for a status request are those of the original payments.
@@ -251,11 +294,12 @@ impl Submission<'_> {
     async fn send_inquiry(
         self,
         message_type: MessageType,
-        inquiry: &Inquiry,
+        planned: &mut PlannedInquiry,
     ) -> (PaymentSummary, Result<TransferStatus, HttpError>) {
+        let (inquiry, answer) = (&planned.inquiry, &mut planned.answer);
         let result = match &inquiry.reference.action {
-            Action::Accept => self.send_answer(inquiry, None).await,
-            &Action::Reject(reason) => self.send_answer(inquiry, Some(reason)).await,
+            Action::Accept => self.send_answer(inquiry, answer.take(), None).await,
+            &Action::Reject(reason) => self.send_answer(inquiry, answer.take(), Some(reason)).await,
             Action::RequestStatus => Box::pin(self.report_status(inquiry)).await,
             Action::FollowUp(fields) => {
                 let ids = TransferIds {
@@ -281,37 +325,24 @@ impl Submission<'_> {
     async fn send_answer(
         self,
         inquiry: &Inquiry,
+        open_answer: Option<PlannedAnswer>,
         rejection: Option<types::ReasonCode>,
     ) -> Result<Report, HttpError> {
-        let transaction = match self.find_open_payment(inquiry) {
-            Some(transaction) => transaction,
+        let PlannedAnswer { answer, summary } = match open_answer {
+            Some(answer) => answer,
             None => match Box::pin(self.select_payment(inquiry)).await? {
                 Finding::Found(StoredPayment { receipt, .. })
                     if receipt.proof.outcome == Outcome::Reserved =>
                 {
-                    receipt.transaction
+                    self.plan_answer(inquiry, &receipt.transaction, rejection)
                 }
                 finding => return Ok(self.agent.report_finding(inquiry, finding)),
             },
         };
-        let payee = *transaction
-            .get_body()
-            .operation
-            .get_target()
-            .expect("a Reserve has a payee");
-        let answer = Answer {
-            member: self.agent.member,
-            payee,
-            payment: ReservationKey::from_transaction(&transaction).expect("a Reserve has an id"),
-            rejection,
-        };
-        let summary = self.agent.summarize_original(inquiry, &transaction);
-        // The other bank chooses the size of the plaintext, and `buffer_mib` does not count it.
-        drop(transaction);
         match self
             .gateway
             .sender
-            .send_answer(answer, self.snapshot.get_key(payee)?)
+            .send_answer(answer, self.snapshot.get_key(answer.payee)?)
             .await?
         {
             true => Ok((summary, Inquiry::get_answered_status(rejection))),

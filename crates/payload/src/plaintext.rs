@@ -23,6 +23,8 @@ const DICTIONARY: &[u8] = include_bytes!("../dictionary.bin");
 thread_local! {
     /// Allocating its tables takes longer than compressing a payload.
     static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(6), false));
+    /// A new one zeroes its window, which is far larger than a payload.
+    static DECOMPRESSOR: RefCell<Decompress> = RefCell::new(Decompress::new(false));
 }
 
 /// Returns whether the attribute `name` is content. Forwarded ids, dates and the source are not, since a
@@ -221,20 +223,23 @@ pub(crate) fn decompress_bytes(
     header: &PaymentDetails,
     max_bytes: usize,
 ) -> Option<Vec<u8>> {
-    let (mut decompressor, mut output) = (Decompress::new(false), Vec::with_capacity(4_096));
-    decompressor
-        .set_dictionary(&build_dictionary(header))
-        .ok()?;
-    loop {
-        let input = &bytes[decompressor.total_in() as usize..];
-        match decompressor
-            .decompress_vec(input, &mut output, FlushDecompress::None)
-            .ok()?
-        {
-            _ if output.len() > max_bytes.min(MAX_PLAINTEXT_BYTES) => return None,
-            Status::StreamEnd => return Some(output),
-            _ if output.len() < output.capacity() => return None,
-            _ => output.reserve_exact(output.len()),
+    DECOMPRESSOR.with_borrow_mut(|decompressor| {
+        let mut output = Vec::with_capacity(4_096);
+        decompressor.reset(false);
+        decompressor
+            .set_dictionary(&build_dictionary(header))
+            .ok()?;
+        loop {
+            let input = &bytes[decompressor.total_in() as usize..];
+            match decompressor
+                .decompress_vec(input, &mut output, FlushDecompress::None)
+                .ok()?
+            {
+                _ if output.len() > max_bytes.min(MAX_PLAINTEXT_BYTES) => return None,
+                Status::StreamEnd => return Some(output),
+                _ if output.len() < output.capacity() => return None,
+                _ => output.reserve_exact(output.len()),
+            }
         }
-    }
+    })
 }

@@ -251,6 +251,9 @@ pub fn is_equivalent_text(first: &[u8], second: &[u8]) -> bool {
 
 /// Replaces `\r\n` and `\r` by `\n`, without a second buffer.
 fn normalize_line_ends(text: String) -> Result<String> {
+    if !text.contains('\r') {
+        return Ok(text);
+    }
     let (mut bytes, mut follows_return) = (text.into_bytes(), false);
     bytes.retain_mut(|byte| {
         let is_redundant = follows_return && *byte == b'\n';
