@@ -7,11 +7,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_payment_file::MessageType;
-use vatrena_types::MAX_TRANSACTION_BYTES;
+use vatrena_payment_file::{MAX_MESSAGE_TRANSACTIONS, MessageType};
+use vatrena_types::{FeedCursor, Height, MAX_TRANSACTION_BYTES};
 
 use crate::GatewayConfig;
 use crate::error::HttpError;
+use crate::feed_lag::FeedLag;
 
 /// What a transaction in progress holds besides its text: its future, its receipts and its stream.
 const TRANSACTION_OVERHEAD_BYTES: usize = 8 << 10;
@@ -22,6 +23,11 @@ const TEXT_COPY_COUNT: usize = 4;
 const AUTOMATIC_REJECTION_LIMIT: RateLimit = RateLimit::per_second(2, 32);
 /// What the automatic rejections in progress may hold.
 const AUTOMATIC_REJECTION_BYTES: usize = 32 * TRANSACTION_OVERHEAD_BYTES;
+/// The feed is behind once its lag exceeds this fraction of the timeout of instant payments.
+const FEED_LAG_DIVISOR: u32 = 10;
+/// The instant payments that are admitted meanwhile. A node or another bank can delay the feed, and must not stop them.
+const LAGGING_INSTANT_LIMIT: RateLimit =
+    RateLimit::per_second(500, MAX_MESSAGE_TRANSACTIONS as u64);
 
 pub struct Admission {
     /// The bytes of the bodies that are not parsed yet.
@@ -32,6 +38,8 @@ pub struct Admission {
     automatic_rejections: Class,
     /// The payments that returns, recalls and refusals carry. A message does not show their sizes.
     originals: Semaphore,
+    feed_lag: Mutex<FeedLag>,
+    lagging_instant_rate: Mutex<RateLimiter>,
     created_at: Instant,
 }
 
@@ -71,6 +79,8 @@ impl Admission {
                 bytes: Semaphore::new(AUTOMATIC_REJECTION_BYTES),
                 rate: RateLimiter::new(AUTOMATIC_REJECTION_LIMIT).into(),
             },
+            feed_lag: Mutex::default(),
+            lagging_instant_rate: RateLimiter::new(LAGGING_INSTANT_LIMIT).into(),
             created_at: Instant::now(),
         }
     }
@@ -90,6 +100,26 @@ impl Admission {
             _ => &self.other_messages,
         };
         self.admit_transactions(class, transaction_count, size_bytes)
+    }
+
+    /// Slows down instant payments while `feed_end` is behind `settled_height`, the highest of the gateway's receipts.
+    /// More of them would lengthen the backlog of the feed until all of them reach their `timeout`.
+    pub fn admit_instant_payments(
+        &self,
+        payment_count: usize,
+        timeout: Duration,
+        (settled_height, feed_end): (Height, FeedCursor),
+    ) -> Result<(), HttpError> {
+        let (now, max_lag) = (self.created_at.elapsed(), timeout / FEED_LAG_DIVISOR);
+        let is_behind = (self.feed_lag.lock()).check_lag(now, max_lag, settled_height, feed_end);
+        match !is_behind
+            || (self.lagging_instant_rate.lock()).try_consume_tokens(now, payment_count as u64)
+        {
+            true => Ok(()),
+            false => Err(HttpError::create_overloaded(format_args!(
+                "the bank's feed is over {max_lag:?} behind, so instant payments are limited"
+            ))),
+        }
     }
 
     /// Waits until an original of the largest size fits. A refusal would meet every resending of a message whose
@@ -152,6 +182,22 @@ mod tests {
             }));
             assert_eq!(permits.len(), expected_count);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn instant_payments_are_limited_only_while_the_feed_is_behind() {
+        let admission = Admission::new(&GatewayConfig::default());
+        let count_admitted = |feed_height| {
+            let heights = (Height(5), FeedCursor::from_height(Height(feed_height)));
+            let admit_payment =
+                || admission.admit_instant_payments(1, Duration::from_secs(7), heights);
+            (0..5_000).filter(|_| admit_payment().is_ok()).count()
+        };
+        for expected_count in [5_000, 1_000, 500] {
+            assert_eq!(count_admitted(5), expected_count);
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(count_admitted(6), 5_000);
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod accounts;
 mod admission;
 mod config;
 mod error;
+mod feed_lag;
 mod follower;
 pub mod hub_client;
 mod inbox;

@@ -1,5 +1,7 @@
 //! `POST /v1/messages`: sends the transactions of one message, and reports their statuses.
 
+use std::time::Duration;
+
 use encoding_rs::Encoding;
 use futures_util::future::{join_all, try_join_all};
 use tokio::sync::SemaphorePermit;
@@ -62,6 +64,7 @@ impl Gateway {
             Request::Transfers(file) => (MessageType::CreditTransfer, file.rows.len()),
             Request::References(message) => (message.message_type, message.references.len()),
         };
+        self.admit_instant_payments(&request)?;
         let _permit = self
             .admission
             .admit_message(message_type, transaction_count, body.len())?;
@@ -94,6 +97,25 @@ impl Gateway {
             .as_ref()
             .map(|(id, definition)| (id.as_str(), definition.as_str()));
         Ok(format_status_report(&header, message, &reports))
+    }
+
+    fn admit_instant_payments(&self, request: &Request) -> Result<(), HttpError> {
+        if let Request::Transfers(file) = request
+            && let transfers = file.rows.iter().flat_map(|row| &row.transfer)
+            && let count @ 1.. = transfers
+                .filter(|transfer| transfer.instant.is_some())
+                .count()
+            && let Some(feed_end) = self.recent_messages.get_end()
+        {
+            let timeout_ms = self.get_genesis().get_rules().get_instant_timeout_ms();
+            let heights = (self.sender.get_settled_height(), feed_end);
+            (self.admission).admit_instant_payments(
+                count,
+                Duration::from_millis(timeout_ms),
+                heights,
+            )?;
+        }
+        Ok(())
     }
 
     fn parse_request(

@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
@@ -13,8 +14,8 @@ use vatrena_payments::{
     Attempt, Decision, Payment, PaymentKind, Status, StatusContext, Withholding, legacy,
 };
 use vatrena_types::{
-    AccountId, BusinessDateError, Claim, Day, Genesis, MessageSigner, PublicKey, ReasonCode,
-    Transaction, TransactionError,
+    AccountId, BusinessDateError, Claim, Day, Genesis, Height, MessageSigner, PublicKey,
+    ReasonCode, Transaction, TransactionError,
 };
 
 use crate::instant::ResolutionWaiters;
@@ -134,6 +135,7 @@ pub struct Sender {
     pub(crate) time_zone: TimeZone,
     /// The horizon of a block at or below the client's high-water mark.
     pub(crate) confirmed_horizon: Arc<Mutex<Day>>,
+    settled_height: Arc<AtomicU64>,
 }
 
 impl Sender {
@@ -150,7 +152,13 @@ impl Sender {
             is_unpaid_before_upgrade: false,
             time_zone: TimeZone::system(),
             confirmed_horizon: Mutex::new(Day::MIN).into(),
+            settled_height: Arc::default(),
         }
+    }
+
+    /// Returns the highest block among the receipts of the transactions that have passed a submission window, or 0.
+    pub fn get_settled_height(&self) -> Height {
+        Height(self.settled_height.load(Relaxed))
     }
 
     /// States whether no release before 0.6.0 has made any single payment that the result is given. A network
@@ -502,6 +510,7 @@ impl Sender {
             .cloned();
         permit.record_completion(result.is_ok());
         if let Ok(settled) = &result {
+            self.settled_height.fetch_max(settled.get_height(), Relaxed);
             self.client
                 .confirm_epoch(settled.receipt.proof.header.timestamp_ms);
         }
