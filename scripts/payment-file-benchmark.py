@@ -87,7 +87,9 @@ class Devnet:
     def require_credential(self) -> None:
         """Needs a restart of the validators."""
         for path in self.directory.glob("validator-*/node.toml"):
-            path.write_text(path.read_text().replace("anonymous_access = true", ""))
+            # The devnet adds the setting again if it is missing.
+            text = path.read_text().replace("anonymous_access = true", "anonymous_access = false")
+            path.write_text(text)
         self.run_command("credential issue hub --scope submit,read-own --config client.toml")
         config = 'credential = "hub.pem"\nid_fields = ["uetr", "tx_id"]\n'
         (self.directory / "hub.toml").write_text(config)
