@@ -54,6 +54,11 @@ The last row is the gain of the reads that span blocks; six threads then read al
 
 **Costs.** The table of names takes 13 to 16 bytes per account instead of 6 to 11, by calculation. A third table of the index can exist, with 20 MiB. The state hasher copies an increment's accounts in one go, every 500,000 transactions.
 
+## On hosts
+
+One run of `main` with df2a5d03, on slower CPUs than the first, sampled each second. Without steal, a backlog executed at 122 blocks a second, or about 950,000 payments, and then waited for the next stored block.
+With 1.9 to 2.6 cores of steal it executed at 60 to 73 blocks a second, or about 470,000 to 570,000 payments.
+
 ## What did not gain, or was not built
 
 - **Prefetching one transaction at a time,** between the executions of earlier ones, was slower than short loops. The samples are on the first prefetch of each account, so it probably waits for the TLB and holds up what follows.
@@ -66,6 +71,9 @@ The last row is the gain of the reads that span blocks; six threads then read al
 ## What stands in the way
 
 No function of the executor has over 15% of it; the largest is the lookahead's wait for memory, and then SHA-256. In a backlog, the checkpoints that wait for the hasher share their ranges, so the executor copies those again.
+
+On a host with steal, the executor waits for a core 20 to 40% of the time. In `main-instant`, one such host's executor ran for 0.53 to 0.65 s and waited for 0.32 to 0.40 s of each second, and fell behind. A higher priority for it was not tried.
+Half of `snapshot-writer`'s time on hosts is the kernel's allocation of page cache. Direct writes would remove that, but a restart would then read the snapshot from the disk.
 
 SHA-256 is 45% of the state hasher, or about 0.35 µs. That follows from the tree and from the checkpoint every 100 ms, which [current balances](current-balances.md) need.
 A longer window under load is the next lever, and a change of the protocol.
