@@ -57,3 +57,13 @@ Its limit is that both "releases" are one program. The refusal of a version that
 
 That refusal was also tried once with two programs, the second built with `ProtocolVersion::LATEST` at 3. The outdated validator, `pay` and the Python client named the version.
 `balance` did not: it retried for 30 s, and then reported the last node's closed port. That error now ends a read at once. CI has no test of it, since it needs a node of a later version.
+
+## Beside release 0.6.0
+
+`scripts/upgrade-check.py` rolls three validators and a follower between 0.6.0 and this release under load, in both directions, after SIGTERM and after SIGKILL. It then activates version 3, which ends the follower and the client of 0.6.0.
+
+Its load is too small for an increment, so the benchmark of 0.6.0 ran once with five validators that changed their release at each of six restarts, at 8,000 payments a second.
+0.6.0 opened padded segments and this release's snapshot, and ignored the increments, which this release applied again afterwards. All 1,199,062 payments committed, and the checker reported two violations:
+
+- **17 transactions that no client sent.** The validators logged 17 declarations of readiness, which that checker does not know. A node repeats its declaration every 5 s while it replays the log.
+- **A settlement of 1,561 ms**, beyond the workload's limit of 1,500 ms, at a load average of over 200 on 32 cores.
