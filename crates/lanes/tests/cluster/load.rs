@@ -180,8 +180,10 @@ impl Load {
     /// Returns, for the batches of `lane` sealed since `start`, how much later a quorum held them, or now.
     pub fn list_holding_delays(&self, lane: usize, start: Duration) -> Vec<Duration> {
         let owner = &self.owners[lane];
-        let unordered = (owner.unordered.iter())
-            .map(|&(_, _, sealed_at)| (sealed_at, self.cluster.now - sealed_at));
+        let unordered = owner.unordered.iter().map(|&(id, _, sealed_at)| {
+            let held_at = self.find_holding_time(id).unwrap_or(self.cluster.now);
+            (sealed_at, held_at - sealed_at)
+        });
         (owner.holding_delays.iter().copied().chain(unordered))
             .filter_map(|(sealed_at, delay)| (sealed_at >= start).then_some(delay))
             .collect()
@@ -239,19 +241,24 @@ impl Load {
         }
     }
 
-    fn take_attested_tip(&mut self, lane: usize) -> Option<BatchId> {
-        let (owner, nodes) = (&mut self.owners[lane], &self.cluster.nodes);
+    /// Returns since when a quorum attests `id`.
+    fn find_holding_time(&self, id: BatchId) -> Option<Duration> {
+        let (lane, nodes) = (usize::from(id.lane), &self.cluster.nodes);
         let accomplice_count =
             usize::from(lane >= self.honest_count) * (nodes.len() - self.honest_count);
         let holder_count = self.cluster.network.committee.get_quorum() - accomplice_count;
+        let honest_nodes = nodes[..self.honest_count].iter();
+        let mut times: Vec<_> = honest_nodes.filter_map(|node| node.held.get(&id)).collect();
+        times.sort();
+        times.get(holder_count - 1).map(|&&time| time)
+    }
+
+    fn take_attested_tip(&mut self, lane: usize) -> Option<BatchId> {
         let mut tip = None;
-        while let Some(&(id, size_bytes, sealed_at)) = owner.unordered.front() {
-            let honest_nodes = nodes[..self.honest_count].iter();
-            let mut times: Vec<_> = honest_nodes.filter_map(|node| node.held.get(&id)).collect();
-            times.sort();
-            let Some(&&held_at) = times.get(holder_count - 1) else {
-                break;
-            };
+        while let Some(&(id, size_bytes, sealed_at)) = self.owners[lane].unordered.front()
+            && let Some(held_at) = self.find_holding_time(id)
+        {
+            let owner = &mut self.owners[lane];
             owner.holding_delays.push((sealed_at, held_at - sealed_at));
             owner.ordered_bytes += size_bytes;
             owner.unordered.pop_front();
