@@ -25,8 +25,8 @@ const DISTANT_OWNER_ROUND_TRIP: Duration = Duration::from_millis(400);
 const WEIGHT_EXPONENT: i32 = 6;
 /// A relay counts as having at least this share of the egress rate to spare.
 const MIN_SPARE_SHARE: f64 = 0.125;
-/// While at most one of this many validators is up beyond a quorum, an owner exceeds its budget to need no relay.
-const SURPLUS_TARGET_DIVISOR: usize = 8;
+/// An owner exceeds its budget to send copies to a quorum, and to one more of this many validators.
+const LATE_TARGET_DIVISOR: usize = 8;
 
 /// A direct receiver, and the validators to which it forwards the batch.
 pub(crate) type Route = (Target, Vec<ValidatorIndex>);
@@ -118,7 +118,7 @@ impl Router {
             return Vec::new();
         };
         let copy_count = self
-            .count_copies(now, header.size_bytes, targets.len(), rates)
+            .count_copies(now, header.size_bytes, rates)
             .min(targets.len());
         let mut draw = Draw {
             record: &self.record,
@@ -216,20 +216,15 @@ impl Router {
     }
 
     /// Returns how many copies of a batch the owner may send. No other traffic changes that.
-    fn count_copies(
-        &self,
-        now: Duration,
-        size_bytes: u32,
-        target_count: usize,
-        rates: Rates,
-    ) -> usize {
+    fn count_copies(&self, now: Duration, size_bytes: u32, rates: Rates) -> usize {
         let count_within = |rate: f64| (rate / self.own_rate.get_rate(now)) as usize;
-        // If nearly all targets are needed, one relayed copy adds a hop to the batch's delay.
-        let is_needed = target_count < self.quorum + self.validator_count / SURPLUS_TARGET_DIVISOR;
-        let copy_count = match count_within(MAX_PUSH_SHARE * rates.egress) {
-            max_count if is_needed && max_count >= target_count => max_count,
-            _ => count_within(get_budget_rate(rates.egress, rates.ledger)),
-        };
+        let mut copy_count = count_within(get_budget_rate(rates.egress, rates.ledger));
+        // Copies beyond the budget save a hop only if they reach a quorum. Some of their targets are late.
+        let max_count = count_within(MAX_PUSH_SHARE * rates.egress);
+        if max_count + 1 >= self.quorum {
+            let late_count = self.validator_count / LATE_TARGET_DIVISOR;
+            copy_count = copy_count.max(max_count.min(self.quorum - 1 + late_count));
+        }
         // The rate lags behind a burst. The copies of one very large batch leave soonest with the
         // same fan-out on both hops.
         let free_time = (now + MAX_QUEUE_TIME).saturating_sub(self.idle_at.max(now));
