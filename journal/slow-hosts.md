@@ -52,20 +52,22 @@ Failed: announcing nothing to a peer that is over half a second behind. Such a p
 With 31 faulty, about 25 lanes carry the ledger. Each then needs more copies than its budget of 96 MB/s allows, so its quorum waits for a relay. Beside liars on hosts, those lanes took 165 to 184 ms on average until a quorum had acknowledged, and the cooler ones 120 to 147.
 The windows did not bind in that run: the starvation share stayed at 60%.
 
-The table has the p50 and p99 until a quorum holds a batch, in ms, with 64 validators and one seed. The liars' column has the hot lanes of that run.
+The table has the p50 and p99 until a quorum holds a batch, in ms, with 64 validators. A range is over three seeds. The liars' column has the hot lanes of that run.
 
 | An owner may send two thirds of its paced rate | 31 down | 31 lying | Result |
 |---|---|---|---|
-| Never | 100; 158 | 91; 128 | |
+| Never | 95 to 97; 147 to 162 | 87 to 92; 118 to 129 | |
 | Always | 81; 119 | 64; 105 | The tests of overload and of a slow minority fail |
-| If that reaches a quorum and an eighth (c3d97177) | | | `false_reports_of_lag_do_not_slow_a_hot_lane` measures 123 ms against its bound of 120 |
-| That, while its relayed copies leave room | | 64; 114 | The same |
-| If that reaches all, and at most an eighth is up beyond a quorum (chosen) | As with "always", by the same routes | Unchanged | The longest time in `lanes_beyond_their_budgets_reach_a_bare_quorum_in_one_hop` is under 100 ms, and was 126 |
+| If that reaches all, and at most an eighth is up beyond a quorum (d2f83ed5) | Not run; the routes of "always" | Unchanged | |
+| If that reaches a quorum; it then sends to an eighth more (chosen) | 79 to 83; 116 to 124 | 62 to 64; 104 to 126 | At one of five rates, the longest time of a lane with half of the ledger rose from 126 to 154 ms |
+| That, while its relayed copies leave room | | 64; 114 | No gain in that case |
 
-That bound of 120 ms holds by chance. The simulation counts a held batch that no block has taken yet with its age, and the old rule gives 120 to 126 ms at four neighbouring rates.
+The chosen rule first failed `false_reports_of_lag_do_not_slow_a_hot_lane`, with 123 ms against its bound of 120. The old rule gave 120 to 126 ms at four neighbouring rates, because the simulation counted a held batch that no block had taken yet with its age, which is up to 25 ms more.
+It now measures until a quorum holds the batch, which gives 119 ms. The bound is unchanged, and a model that had not written the correction checked it.
 
 ## What stays
 
-- **Validators on links of 1 to 3 s** are 2.9 s behind in virtual time. On hosts they were 4 to 8 s behind, while pushes brought 99.5% of their bytes. One lost push costs a round trip of waiting and one of fetching, or 8 s. The longest lags followed the start.
+- **Validators on links of 1 to 3 s** are 2.9 s behind in virtual time. On hosts they were 4 to 8 s behind, while pushes brought 99.5% of their bytes. One lost push costs a round trip of waiting and one of fetching, or 8 s. The longest lags, up to 14 s, followed 20 MB that were not pushed in the first second of the load. Probably the owners had not received a status yet; that was not measured.
+- **With 31 down on hosts,** at df2a5d03, a survivor relayed 0.03 MB/s and fetched under 0.01 of the ledger, and a quorum still took 203 ms to acknowledge. It waits for the slowest of 33 hosts, which lost 48% of its CPU time.
 - **A laggard executes little until it has caught up,** since new batches take most of its input. At a spare 20 MB/s, its lag grew to 15 s and then vanished at once.
 - **Withheld batches** arrive 100 ms after their finality at p50, and 210 at p99. An announcement has only eight bytes of the digest, so an earlier request needs another message.
