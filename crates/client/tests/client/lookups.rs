@@ -83,23 +83,25 @@ async fn a_quorum_of_equal_denials_tells_the_scope_from_the_credential() {
     }
 }
 
-/// The limit on repeated calls would admit the 15,000 further calls only within 13 s.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+/// The lookups take 3,000 further calls. While the clock stands still, the limit on repeated calls admits 2,000.
+#[tokio::test]
 async fn the_calls_for_a_quorum_of_denials_are_not_limited_like_repeated_calls() {
-    let behaviors = [Behavior::FailLookups(Code::PermissionDenied); 31];
+    let behaviors = [Behavior::FailLookups(Code::PermissionDenied); 7];
     let mock = MockNetwork::start(behaviors.len(), &behaviors).await;
     mock.append_payments(2);
-    let client = mock.create_group().create_client(ClientOptions {
-        timeout: Duration::from_secs(10),
-        ..ClientOptions::default()
-    });
-    let payer = parse_account(ACCOUNT_NAME);
+    let (client, payer) = (mock.create_client(), parse_account(ACCOUNT_NAME));
+    // A paused clock does not advance while a blocking task runs.
+    tokio::time::pause();
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
+    let started_at = Instant::now();
     let lookups = (0..1_000)
         .map(|sequence| client.get_dated_settlement(Claim::Sequence { payer, sequence }, None));
     for result in join_all(lookups).await {
         let error = result.unwrap_err();
         assert!(error.is_outside_scope(), "{error}");
     }
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
 }
 
 #[tokio::test]
