@@ -117,6 +117,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [Feeds and proofs of absence](feeds.md), and [their review](feeds-review.md)
 - [Statements of past periods](statements.md)
 - [The ISO 20022 gateway](gateway.md)
+- [The speed of gateways, status requests and reruns](speed-of-gateways-and-files.md)
 - [What a message selects, and what a hub reads](messages-about-payments.md)
 - [One search for second payments and false statuses](search-over-payments-and-messages.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)

@@ -19,7 +19,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 28 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 51 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 53 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 65 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 37 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
@@ -704,6 +704,8 @@ See [the lease](../freshness-lease.md).
 - [A sole reader could not pass a chunk larger than `api_buffer_mib`](bug-sole-reader-evicted-forever.md)
 - [Stalled log streams held settlement proofs outside `api_buffer_mib`](bug-stalled-own-log-memory.md)
 - [Status requests with an `InstdAgt` timed out](bug-status-requests-with-instructed-agent-time-out.md)
+- [Status requests timed out while they collected denials](bug-denials-count-as-repeated-calls.md)
+- [An overloaded gateway let most instant payments time out](bug-overloaded-gateway-times-out-instant-payments.md)
 - [A stolen credential kept its member from revoking it](bug-stolen-credential-blocks-revocation.md)
 - [A client without a credential made a node hold 1 MiB per connection](bug-stranger-header-table-memory.md)
 - [The timeouts of one block could exceed the size of a result record](bug-timeouts-exceed-result-record.md)
