@@ -91,6 +91,11 @@ The first row is the gain of skipping alone, and the second that of deferring. A
 
 Two lanes with forgeries beside a restart gave no violation. Nor did 52 seeds of the node simulator, over 8 scenarios, with every block counting as large.
 
+Neither is evidence for V4. The node simulator forges no payment, and in two later runs of 7 validators, no node executed a block with any of the 13 forgeries of `vary_body`: each is the rival of a valid batch.
+So a model that had not written the code patched 3 of 7 validators to order forged payments, and to state that those blocks are valid. The other four ran df2a5d03 unchanged, and in one of three runs alternated with 0.6.0.
+They went through a pause, a kill, a replay from height 1, an old disk, an empty disk and a change. They skipped other blocks, no forgery moved money, and `audit` counted 32, 22 and 20 forgeries without effect.
+Few blocks were large enough to be deferred. The tests of that case are `deferred_blocks_are_verified_if_their_statements_never_arrive` and `every_correct_validator_verifies_a_forgery_that_f_others_state_to_be_valid`.
+
 ### On 64 hosts
 
 One run each at 150,000 payments a second, with other changes of that hour. The last two columns are from one set of hosts. On it, AVX-512 code took about half as long again in other threads too, so its CPU was probably another model. Figures are of the median validator.
