@@ -114,6 +114,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [Pushing the log to followers](follower-subscriptions.md)
 - [Feeds that keep up](feed-streams.md)
 - [Feeds beside lagging validators, and the cost of a client](readers-and-load-hosts.md)
+- [Feeds of instant payments on busy hosts](instant-feeds-on-hosts.md)
 - [Feeds and proofs of absence](feeds.md), and [their review](feeds-review.md)
 - [Statements of past periods](statements.md)
 - [The ISO 20022 gateway](gateway.md)

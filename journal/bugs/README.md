@@ -739,6 +739,7 @@ See [the lease](../freshness-lease.md).
 - [Clients closed their streams to healthy validators after 8 s without result certificates](bug-expired-lease-closes-submit-streams.md)
 - [One false report of lag held the ledger to 60% of the paced rate](bug-false-report-of-lag-slows-ledger.md)
 - [A feed reader that was behind never caught up on a large network](bug-feed-reader-never-catches-up.md)
+- [Feeds that were two seconds late never caught up](bug-late-feeds-never-catch-up.md)
 - [The Rust feed reader never got a page on a slow link](bug-feed-stalls-on-slow-link.md)
 - [Finality can take over a second while a minority lies](bug-finality-exceeds-a-second.md)
 - [`lookup --uetr` failed while one of two followers was down](bug-follower-down-fails-uetr-lookup.md)

@@ -57,7 +57,10 @@ impl Settlements {
         if range.end > FeedCursor::from_height(next_height) {
             return Err(LookupError::Uncertified(next_height));
         }
-        let Some(key) = self.read_ledger(|ledger| FeedKey::find_subject(ledger, subject)) else {
+        // The executor has the ledger's lock for most of the time on a busy node, and a member's key needs no ledger.
+        let key = (subject.get_member().map(FeedKey::from_member))
+            .or_else(|| self.read_ledger(|ledger| FeedKey::find_subject(ledger, subject)));
+        let Some(key) = key else {
             let (positions, end) = (Vec::new(), range.end);
             return Ok(FeedListing { positions, end });
         };
@@ -86,7 +89,9 @@ impl Settlements {
         };
         let block = match recent_block.filter(|block| block.get_height() == first.height) {
             Some(block) => block,
-            None => self.get_block(first.height)?.ok_or_else(report_mismatch)?,
+            None => self
+                .get_shared_block(first.height)?
+                .ok_or_else(report_mismatch)?,
         };
         let batch_index = first.batch_index as usize;
         let results = block

@@ -4,18 +4,14 @@ use std::sync::Arc;
 
 use vatrena_ledger::SettledBlock;
 use vatrena_storage::LanePosition;
-use vatrena_types::{
-    Batch, FeedCursor, Height, Outcome, ReservationOrigin, SettlementReceipt, Transaction,
-};
+use vatrena_types::{Batch, FeedCursor, ReservationOrigin, SettlementReceipt, Transaction};
 
 use crate::{LookupError, Settlements};
 
 /// Reads the `Reserve`s of resolutions. In the order of a block's resolutions, it reads each batch once.
 pub struct ReserveReader<'a> {
     settlements: &'a Settlements,
-    height: Height,
-    /// The batch, and the index in it, of each transaction with the outcome `Reserved` at `height`.
-    locations: Vec<(LanePosition, usize)>,
+    block: Option<Arc<SettledBlock>>,
     batch: Option<(LanePosition, Arc<Batch>)>,
     /// The size of the batches that were read.
     pub read_bytes: usize,
@@ -25,8 +21,7 @@ impl<'a> ReserveReader<'a> {
     pub fn new(settlements: &'a Settlements) -> Self {
         Self {
             settlements,
-            height: Height(0),
-            locations: Vec::new(),
+            block: None,
             batch: None,
             read_bytes: 0,
         }
@@ -44,17 +39,14 @@ impl<'a> ReserveReader<'a> {
                 origin.height
             ))
         };
-        if self.height != origin.height {
-            let block = self
-                .settlements
-                .get_block(origin.height)?
-                .ok_or_else(report_mismatch)?;
-            (self.height, self.locations) = (origin.height, list_reservations(&block));
-        }
-        let &(position, index) = self
-            .locations
-            .get(origin.ordinal as usize)
+        let block = match self.block.take() {
+            Some(block) if block.get_height() == origin.height => block,
+            _ => (self.settlements.get_shared_block(origin.height)?).ok_or_else(report_mismatch)?,
+        };
+        let (results, index) = (self.block.insert(block))
+            .locate_reservation(origin.ordinal)
             .ok_or_else(report_mismatch)?;
+        let position = (results.lane, results.lane_height);
         let batch = match self.batch.take() {
             Some((cached_position, batch)) if cached_position == position => batch,
             _ => {
@@ -96,14 +88,4 @@ impl Settlements {
             certificate,
         })
     }
-}
-
-fn list_reservations(block: &SettledBlock) -> Vec<(LanePosition, usize)> {
-    let mut locations = Vec::new();
-    for results in block.get_batches() {
-        let outcomes = results.outcomes.iter().enumerate();
-        let reserved = outcomes.filter(|(_, outcome)| **outcome == Outcome::Reserved);
-        locations.extend(reserved.map(|(index, _)| ((results.lane, results.lane_height), index)));
-    }
-    locations
 }

@@ -11,7 +11,7 @@ use vatrena_ledger::{AccountIndex, BatchProver, Ledger, SettledBlock, UsedIds};
 use vatrena_replica::Membership;
 use vatrena_runtime::SharedWatch;
 use vatrena_storage::{
-    FinalizedLog, LanePosition, LogError, ResultStore,
+    FinalizedLog, LanePosition, LogError, ResultStore, StorageError,
     sequence_index::{Key, Position, SequenceIndex},
 };
 use vatrena_types::{
@@ -108,13 +108,26 @@ impl Settlements {
 
     /// Returns the block at `height`, or `None` if it is not certified yet. Blocks.
     pub fn get_block(&self, height: Height) -> Result<Option<Arc<SettledBlock>>, LookupError> {
+        self.read_block(height, ResultStore::get_block)
+    }
+
+    /// Like [`Self::get_block`]; see [`ResultStore::get_shared_block`].
+    pub(crate) fn get_shared_block(
+        &self,
+        height: Height,
+    ) -> Result<Option<Arc<SettledBlock>>, LookupError> {
+        self.read_block(height, ResultStore::get_shared_block)
+    }
+
+    fn read_block(
+        &self,
+        height: Height,
+        get_block: impl FnOnce(&ResultStore, Height) -> Result<Option<Arc<SettledBlock>>, StorageError>,
+    ) -> Result<Option<Arc<SettledBlock>>, LookupError> {
         if !(Height(1)..=self.get_certified_height()).contains(&height) {
             return Ok(None);
         }
-        let block = self
-            .shared
-            .results
-            .get_block(height)
+        let block = get_block(&self.shared.results, height)
             .map_err(|error| LookupError::Internal(error.into()))?;
         block
             .ok_or(LookupError::Unavailable("result record"))

@@ -3,7 +3,10 @@
 //! A record holds one byte per transaction and one root per batch, so an old receipt is rebuilt by
 //! reading and hashing one batch.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
@@ -163,6 +166,8 @@ impl BlockResults {
 pub struct SettledBlock {
     results: BlockResults,
     certificate: Arc<ResultCertificate>,
+    /// The index of the batch, and the index in it, of each transaction with the outcome `Reserved`.
+    reservations: OnceLock<Vec<(u32, u32)>>,
 }
 
 impl SettledBlock {
@@ -170,6 +175,7 @@ impl SettledBlock {
         Self {
             results,
             certificate,
+            reservations: OnceLock::new(),
         }
     }
 
@@ -241,6 +247,24 @@ impl SettledBlock {
                 resolutions: None,
             },
         )
+    }
+
+    /// Returns the batch, and the index in it, of the transaction at `ordinal` among those with the outcome `Reserved`.
+    pub fn locate_reservation(&self, ordinal: u32) -> Option<(&BatchResults, usize)> {
+        let reservations = self.reservations.get_or_init(|| {
+            let mut reservations = Vec::new();
+            for (batch_index, results) in (0..).zip(self.get_batches()) {
+                let outcomes = (0..).zip(&results.outcomes);
+                let reserved = outcomes.filter(|(_, outcome)| **outcome == Outcome::Reserved);
+                reservations.extend(reserved.map(|(index, _)| (batch_index, index)));
+            }
+            reservations
+        });
+        let &(batch_index, index) = reservations.get(ordinal as usize)?;
+        Some((
+            &self.get_batches_and_groups()[batch_index as usize],
+            index as usize,
+        ))
     }
 
     /// Returns whether the roots of the batches yield the certified root.

@@ -92,7 +92,7 @@ impl FeedHedging {
         self.hedged_at_ms = now_ms;
     }
 
-    pub fn judge_page(&mut self, page: HedgePage) -> HedgeVerdict {
+    pub fn judge_page(&self, page: HedgePage) -> HedgeVerdict {
         if !page.is_advancing && page.head_timestamp_ms.is_none() {
             return HedgeVerdict::Continue;
         }
@@ -104,7 +104,7 @@ impl FeedHedging {
         if !page.is_advancing || lead_ms < MIN_LEAD_MS {
             return HedgeVerdict::Close;
         }
-        self.tolerance_ms = MIN_TOLERANCE_MS;
+        // The tolerance stays raised. Busy witnesses serve a new node's requests first, so every hedge may win.
         HedgeVerdict::Replace
     }
 
@@ -161,10 +161,29 @@ mod tests {
     }
 
     #[test]
+    fn hedges_that_win_without_lowering_the_age_are_few() {
+        let (mut hedging, mut hedge_count) = (FeedHedging::default(), 0);
+        for now_ms in (START_MS..START_MS + 60_000).step_by(50) {
+            hedging.record_page(Some(now_ms - 500), false, now_ms);
+            if hedging.get_hedge_delay_ms(now_ms) == Some(0) {
+                hedging.record_hedge(now_ms);
+                hedge_count += 1;
+                let verdict = hedging.judge_page(HedgePage {
+                    is_advancing: true,
+                    head_timestamp_ms: Some(now_ms - 300),
+                    entry_timestamps_ms: Some([now_ms - 450, now_ms - 300]),
+                });
+                assert_eq!(verdict, HedgeVerdict::Replace);
+            }
+        }
+        assert!(hedge_count <= 25, "hedge_count is {hedge_count}");
+    }
+
+    #[test]
     fn only_a_clear_lead_replaces_the_stream() {
         let mut hedging = FeedHedging::default();
         hedging.record_page(Some(START_MS), false, START_MS + 100);
-        let mut judge_page = |is_advancing, head_ms: Option<u64>, entry_ms: Option<u64>| {
+        let judge_page = |is_advancing, head_ms: Option<u64>, entry_ms: Option<u64>| {
             hedging.judge_page(HedgePage {
                 is_advancing,
                 head_timestamp_ms: head_ms.map(|time_ms| START_MS + time_ms),

@@ -1,4 +1,4 @@
-//! The decoded batches in memory: the recent ones, and older ones that execution still needs.
+//! The decoded batches in memory: the recent ones, and older ones that execution or the receipts of resolutions need.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use vatrena_types::{Batch, SignedBatchHeader};
+use vatrena_types::{Batch, Operation, SignedBatchHeader};
 
 use crate::LanePosition;
 
@@ -17,6 +17,11 @@ const MAX_RECENT_AGE: Duration = Duration::from_secs(3);
 const BACKLOG_CAPACITY_FACTOR: usize = 8;
 /// A batch that no block has ordered by then may never be executed.
 const MAX_UNORDERED_AGE: Duration = Duration::from_secs(60);
+/// The receipt of a resolution contains its `Reserve`, so feeds read such a batch again until its payments have timed
+/// out. From the disk, each resolution costs a whole batch, and one late creditor would slow down every feed.
+const MAX_RESERVE_AGE: Duration = Duration::from_secs(10);
+/// The capacity for executed batches with a `Reserve`, as a multiple of that for recent batches.
+const RESERVE_CAPACITY_FACTOR: usize = 4;
 
 struct CacheEntry {
     batch: Arc<Batch>,
@@ -28,6 +33,7 @@ struct Insertion {
     position: LanePosition,
     inserted_at: Instant,
     size_bytes: usize,
+    has_reserve: bool,
 }
 
 /// Of two forks at one position it keeps the first. The methods that evict batches return them, so that the
@@ -43,6 +49,9 @@ pub(crate) struct BatchCache {
     /// execution needs first.
     backlog: Vec<Insertion>,
     backlog_bytes: usize,
+    /// The executed batches with a `Reserve` that are no longer recent, in the order of their arrival here.
+    reserves: VecDeque<Insertion>,
+    reserve_bytes: usize,
     /// By lane. Empty until execution has read a block.
     executed_heights: Vec<u64>,
 }
@@ -80,6 +89,9 @@ impl BatchCache {
                 position,
                 inserted_at: now,
                 size_bytes,
+                has_reserve: (batch.get_transactions().iter()).any(|transaction| {
+                    matches!(transaction.get_body().operation, Operation::Reserve { .. })
+                }),
             });
             CacheEntry {
                 batch,
@@ -98,27 +110,50 @@ impl BatchCache {
                 self.backlog_bytes += oldest.size_bytes;
                 self.backlog.push(oldest);
             } else {
-                evicted.extend(self.entries.remove(&oldest.position));
+                evicted.extend(self.release_batch(oldest));
             }
         }
-        evicted.into_iter().map(|entry| entry.batch).collect()
+        self.evict_reserves(now, &mut evicted);
+        evicted
+    }
+
+    /// Evicts and returns a batch that has left `recent` and `backlog`, unless it belongs in `reserves`.
+    fn release_batch(&mut self, insertion: Insertion) -> Option<Arc<Batch>> {
+        if insertion.has_reserve && !awaits_execution(&self.executed_heights, insertion.position) {
+            self.reserve_bytes += insertion.size_bytes;
+            self.reserves.push_back(insertion);
+            return None;
+        }
+        Some(self.entries.remove(&insertion.position)?.batch)
+    }
+
+    fn evict_reserves(&mut self, now: Instant, evicted: &mut Vec<Arc<Batch>>) {
+        while let Some(oldest) = self.reserves.pop_front_if(|oldest| {
+            self.reserve_bytes > RESERVE_CAPACITY_FACTOR * self.capacity_bytes
+                || now - oldest.inserted_at > MAX_RESERVE_AGE
+        }) {
+            self.reserve_bytes -= oldest.size_bytes;
+            evicted.extend((self.entries.remove(&oldest.position)).map(|entry| entry.batch));
+        }
     }
 
     /// Evicts the batches of the backlog up to `lane_heights`.
     pub fn release_executed(&mut self, lane_heights: Vec<u64>, now: Instant) -> Vec<Arc<Batch>> {
         self.executed_heights = lane_heights;
         let mut evicted = Vec::new();
-        self.backlog.retain(|insertion| {
+        for insertion in std::mem::take(&mut self.backlog) {
             let is_needed = awaits_execution(&self.executed_heights, insertion.position)
                 && (now - insertion.inserted_at <= MAX_UNORDERED_AGE
                     || self.entries[&insertion.position].is_ordered);
-            if !is_needed {
+            if is_needed {
+                self.backlog.push(insertion);
+            } else {
                 self.backlog_bytes -= insertion.size_bytes;
-                evicted.extend(self.entries.remove(&insertion.position));
+                evicted.extend(self.release_batch(insertion));
             }
-            is_needed
-        });
-        evicted.into_iter().map(|entry| entry.batch).collect()
+        }
+        self.evict_reserves(now, &mut evicted);
+        evicted
     }
 
     pub fn retain_batches(&mut self, is_valid: impl Fn(LanePosition) -> bool) {
@@ -126,9 +161,12 @@ impl BatchCache {
         self.recent.retain(|insertion| is_valid(insertion.position));
         self.backlog
             .retain(|insertion| is_valid(insertion.position));
+        self.reserves
+            .retain(|insertion| is_valid(insertion.position));
         let get_size_bytes = |insertion: &Insertion| insertion.size_bytes;
         self.recent_bytes = self.recent.iter().map(get_size_bytes).sum();
         self.backlog_bytes = self.backlog.iter().map(get_size_bytes).sum();
+        self.reserve_bytes = self.reserves.iter().map(get_size_bytes).sum();
     }
 }
 
@@ -138,7 +176,10 @@ fn awaits_execution(executed_heights: &[u64], (lane, height): LanePosition) -> b
 
 #[cfg(test)]
 mod tests {
-    use vatrena_types::{Digest, ValidatorIndex, testing::TestNetwork};
+    use vatrena_types::{
+        Digest, PaymentDetails, Transaction, TransactionBody, ValidatorIndex,
+        testing::{TestNetwork, derive_key, get_euro, parse_account},
+    };
 
     use super::*;
 
@@ -172,6 +213,44 @@ mod tests {
             let cache = fill_cache(executed_height, Instant::now());
             assert_eq!(list_heights(&cache), [29, 30]);
         }
+    }
+
+    #[test]
+    fn executed_batches_with_a_reserve_stay_within_their_capacity_and_age() {
+        let (network, now) = (TestNetwork::new(1), Instant::now());
+        let seal_batch = |height| {
+            let operation = Operation::Reserve {
+                payee: parse_account("bob"),
+                currency: get_euro(),
+                amount: 1,
+                accepted_at_ms: None,
+            };
+            let body = TransactionBody {
+                operation,
+                ..*network.sign_payment("alice", height, "bob", 1).get_body()
+            };
+            let details = PaymentDetails {
+                reference: Some("reference".parse().unwrap()),
+                ..PaymentDetails::default()
+            };
+            let reserve =
+                Transaction::sign_with_details(body, Some(&details), &[], &derive_key("alice"));
+            let payments = vec![reserve.unwrap()];
+            Batch::seal_transactions(&network.signers[0], height, Digest::ZERO, payments)
+        };
+        let mut cache = BatchCache::new(2 * seal_batch(1).get_memory_bytes());
+        cache.release_executed(vec![25], now);
+        for batch in (1..=30).map(seal_batch) {
+            cache.insert_batch(Arc::new(batch), now);
+        }
+        assert_eq!(list_heights(&cache), Vec::from_iter(18..=30));
+        cache.release_executed(vec![30], now);
+        assert_eq!(list_heights(&cache), Vec::from_iter(21..=30));
+        cache.release_executed(vec![30], now + 2 * MAX_RESERVE_AGE);
+        assert_eq!(
+            (list_heights(&cache), cache.reserve_bytes),
+            (vec![29, 30], 0)
+        );
     }
 
     #[test]

@@ -18,9 +18,13 @@ const FORMAT_VERSION: u8 = 1;
 const REQUIRED_RECORD_FILE: &str = "required-record";
 const REQUIRED_RECORD_VERSION: u32 = 1;
 
-/// Complete blocks stay in memory up to both of these bounds.
+/// Complete blocks stay in memory up to both of these bounds. Only resolutions reach the second one. It covers the
+/// timeout of instant payments, since the receipt of each resolution needs the block of its `Reserve`.
 const MAX_RECENT_BLOCKS: usize = 512;
-const MAX_RECENT_BYTES: usize = 48 << 20;
+const MAX_RECENT_BYTES: usize = 192 << 20;
+/// The same for the blocks that [`ResultStore::get_shared_block`] has read from the disk.
+const MAX_LOADED_BLOCKS: usize = 256;
+const MAX_LOADED_BYTES: usize = 64 << 20;
 
 /// Reads the record at `height` of a result store's `store`.
 pub fn read_result_record(store: &HeightStore, height: Height) -> Result<Option<ResultRecord>> {
@@ -59,6 +63,8 @@ pub struct ResultStore {
     store: HeightStore,
     required_record_path: DiskPath,
     recent: Mutex<RecentBlocks>,
+    /// In the order of their reads, with the memory of each.
+    loaded_blocks: Mutex<VecDeque<(Arc<SettledBlock>, usize)>>,
     certified_height: watch::Sender<Height>,
 }
 
@@ -76,6 +82,7 @@ impl ResultStore {
             required_record_path: directory.join(REQUIRED_RECORD_FILE),
             store: HeightStore::open_with_segment_bytes(directory, segment_bytes)?,
             recent: Mutex::default(),
+            loaded_blocks: Mutex::default(),
             certified_height: watch::Sender::new(Height(0)),
         })
     }
@@ -180,6 +187,31 @@ impl ResultStore {
                 .read_record(height)?
                 .map(|record| Arc::new(record.into_block()))),
         }
+    }
+
+    /// Like [`Self::get_block`], and keeps a block from the disk for the next calls. A feed needs each block for
+    /// the resolutions of many later ones, and decoding it hashes all of its own resolutions.
+    pub fn get_shared_block(&self, height: Height) -> Result<Option<Arc<SettledBlock>>> {
+        let find_loaded_block = || {
+            let blocks = self.loaded_blocks.lock();
+            let (block, _) = blocks
+                .iter()
+                .rfind(|(block, _)| block.get_height() == height)?;
+            Some(block.clone())
+        };
+        if let Some(block) = self.get_recent_block(height).or_else(find_loaded_block) {
+            return Ok(Some(block));
+        }
+        let block = self.get_block(height)?;
+        if let Some(block) = &block {
+            let mut blocks = self.loaded_blocks.lock();
+            blocks.push_back((block.clone(), block.get_memory_bytes()));
+            let mut size_bytes: usize = blocks.iter().map(|(_, size_bytes)| size_bytes).sum();
+            while blocks.len() > MAX_LOADED_BLOCKS || size_bytes > MAX_LOADED_BYTES {
+                size_bytes -= blocks.pop_front().map_or(0, |(_, size_bytes)| size_bytes);
+            }
+        }
+        Ok(block)
     }
 
     /// Returns `None` if the record is missing or corrupt.

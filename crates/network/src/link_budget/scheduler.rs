@@ -30,6 +30,9 @@ const MIN_QUANTUM_BYTES: usize = 4 << 10;
 const MAX_QUANTUM_BYTES: usize = 64 << 10;
 /// The share of the total rate at which permits are issued while the earlier ones stay unused.
 const UNUSED_PERMIT_PERCENT: u64 = 1;
+/// Reads may burst for at least this time at the total rate, which is less than the peers may. With only
+/// [`PACING_BURST`] at their own rate, a thread that waits for a core loses tokens, and an unused limit never grows.
+const MIN_READ_BURST: Duration = Duration::from_millis(2);
 
 fn create_limit(bytes_per_second: u64) -> RateLimit {
     RateLimit::with_burst_duration(bytes_per_second, PACING_BURST)
@@ -124,7 +127,15 @@ impl<T> Scheduler<T> {
         (self.peer_assured).set_limit(now, create_share(PEER_ASSURED_PERCENT));
         for (index, class) in self.classes.iter_mut().enumerate() {
             (class.assured).set_limit(now, create_share(CLIENT_ASSURED_PERCENTS[index]));
-            (class.ceiling).set_limit(now, create_limit(ceiling_rates[index]));
+            let mut burst_bytes = create_limit(ceiling_rates[index]).get_burst_tokens();
+            if index == ClientClass::Reads as usize {
+                let min_limit = RateLimit::with_burst_duration(total_rate, MIN_READ_BURST);
+                burst_bytes = burst_bytes.max(min_limit.get_burst_tokens());
+            }
+            (class.ceiling).set_limit(
+                now,
+                RateLimit::per_second(ceiling_rates[index], burst_bytes),
+            );
         }
         let burst_bytes = self.total.get_limit().get_burst_tokens();
         let limit = RateLimit::per_second(total_rate * UNUSED_PERMIT_PERCENT / 100, burst_bytes);

@@ -185,6 +185,27 @@ fn ceiling_limits_a_class_below_its_assured_share() {
     assert_shares(&outcome.group_shares, &[0.05]);
 }
 
+/// The thread of a connection runs once in 20 ms, as on a host that is short of CPU time.
+#[test]
+fn reads_reach_their_initial_limit_on_a_thread_that_waits_for_a_core() {
+    let (mut scheduler, ceiling_rate) = (Scheduler::<()>::default(), LINK_RATE / 20);
+    scheduler.set_rates(Duration::ZERO, TOTAL_RATE, [ceiling_rate; 2]);
+    let Group { class, key, .. } = create_group(ClientClass::Reads, 0, 0, 1);
+    let request = ClientRequest {
+        direction: Direction::Egress,
+        class,
+        key,
+        byte_count: scheduler.get_quantum_bytes(class),
+    };
+    let mut sent_bytes = 0;
+    for time_ms in (0..10_000).step_by(20) {
+        while scheduler.try_charge_request(Duration::from_millis(time_ms), request) {
+            sent_bytes += request.byte_count;
+        }
+    }
+    assert_shares(&[sent_bytes as f64 / (10 * ceiling_rate) as f64], &[1.0]);
+}
+
 #[test]
 fn loopback_clients_are_exempt_only_without_remote_peers() {
     let addresses = ["127.0.0.1", "::ffff:127.0.0.1", "192.0.2.1"];

@@ -1,5 +1,7 @@
 //! The feeds to which the transactions of one block belong.
 
+use std::sync::OnceLock;
+
 use vatrena_ledger::{AccountIndex, Execution, Ledger};
 use vatrena_types::{
     AccountId, FeedCursor, FeedSubject, Height, Outcome, PartitionKey, Resolution, Role,
@@ -32,7 +34,7 @@ impl FeedKey {
         }
     }
 
-    fn from_member(ValidatorIndex(member): ValidatorIndex) -> Self {
+    pub fn from_member(ValidatorIndex(member): ValidatorIndex) -> Self {
         Self(member.into())
     }
 
@@ -84,11 +86,16 @@ fn list_keys(ledger: &Ledger, accounts: [Option<AccountIndex>; 2]) -> Transactio
     [signer[0], signer[1], select_key(0), select_key(1)]
 }
 
-/// Takes 20 bytes per transaction.
+/// The index of a batch, that of a transaction in it, and [`Entry::partition_key`].
+type MemberEntry = (u32, u32, Option<PartitionKey>);
+
+/// Takes 20 bytes per transaction, and about 30 more once a member's feed has been listed.
 #[derive(Debug, Default)]
 pub struct BlockPostings {
     /// In execution order.
     pub(super) batches: Vec<Vec<Entry>>,
+    /// By member. Every validator lists each block for every member that follows its feed, so they share one pass.
+    pub(super) member_entries: OnceLock<Vec<Vec<MemberEntry>>>,
 }
 
 impl BlockPostings {
@@ -149,9 +156,45 @@ impl BlockPostings {
         height: Height,
         key: FeedKey,
     ) -> impl Iterator<Item = Posting> {
-        self.iter_transactions(height)
-            .filter(move |(_, entry)| entry.feed_keys.contains(&key))
-            .map(move |(position, entry)| (key, position, entry.partition_key))
+        let member_entries = key.is_member().then(|| {
+            let members = self.member_entries.get_or_init(|| self.group_by_member());
+            members.get(key.0 as usize)
+        });
+        let member_postings = member_entries.flatten().into_iter().flatten().map(
+            move |&(batch_index, transaction_index, partition_key)| {
+                let position = FeedCursor {
+                    height,
+                    batch_index,
+                    transaction_index,
+                };
+                (key, position, partition_key)
+            },
+        );
+        let account_postings = (!key.is_member()).then(|| {
+            self.iter_transactions(height)
+                .filter(move |(_, entry)| entry.feed_keys.contains(&key))
+                .map(move |(position, entry)| (key, position, entry.partition_key))
+        });
+        member_postings.chain(account_postings.into_iter().flatten())
+    }
+
+    fn group_by_member(&self) -> Vec<Vec<MemberEntry>> {
+        let mut members = Vec::<Vec<MemberEntry>>::new();
+        self.iter_transactions(Height(0))
+            .for_each(|(position, entry)| {
+                for key in entry.feed_keys.into_iter().filter(|key| key.is_member()) {
+                    let member = key.0 as usize;
+                    if member >= members.len() {
+                        members.resize_with(member + 1, Vec::new);
+                    }
+                    members[member].push((
+                        position.batch_index,
+                        position.transaction_index,
+                        entry.partition_key,
+                    ));
+                }
+            });
+        members
     }
 
     fn iter_transactions(&self, height: Height) -> impl Iterator<Item = (FeedCursor, &Entry)> {

@@ -1,6 +1,6 @@
 //! Reads the transactions of a page, and proves their outcomes.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use tonic::Status;
@@ -12,8 +12,12 @@ use crate::{refusals::to_unavailable, state::ApiState};
 
 /// One turn in the read pool ends with the batch that reaches this size.
 const TURN_BATCH_BYTES: usize = 2 << 20;
+/// A slice of a page ends with the batch that reaches this many entries.
+const SLICE_ENTRY_COUNT: usize = 64;
+/// A page of at most this many entries is one slice. It is usually in memory, so further jobs would only cost wake-ups.
+const MAX_UNSLICED_ENTRY_COUNT: usize = 512;
 
-/// The entries of a page while they are read.
+/// The entries of a page, or of a slice of it, while they are read.
 #[derive(Clone)]
 pub(super) struct PageBuilder {
     pub positions: Vec<FeedCursor>,
@@ -27,6 +31,59 @@ pub(super) struct PageBuilder {
 }
 
 impl PageBuilder {
+    pub fn new(positions: Vec<FeedCursor>, max_bytes: usize) -> Self {
+        Self {
+            positions,
+            results: Vec::new(),
+            entries: Vec::new(),
+            remaining_bytes: max_bytes,
+            block: None,
+        }
+    }
+
+    /// Returns the ranges of `positions` that are read concurrently. No batch is in two of them.
+    pub fn list_slices(&self) -> Vec<Range<usize>> {
+        let min_entry_count = match self.positions.len() {
+            ..=MAX_UNSLICED_ENTRY_COUNT => usize::MAX,
+            _ => SLICE_ENTRY_COUNT,
+        };
+        let (mut slices, mut slice) = (Vec::new(), 0..0);
+        for positions in self.positions.chunk_by(is_same_batch) {
+            slice.end += positions.len();
+            if slice.len() >= min_entry_count || slice.end == self.positions.len() {
+                slices.push(slice.clone());
+                slice.start = slice.end;
+            }
+        }
+        slices
+    }
+
+    /// Appends the entries of the next slice, as far as they fit. Returns whether that slice is complete.
+    pub fn append_slice(&mut self, slice: Self) -> bool {
+        let end = self.entries.len() + slice.positions.len();
+        let mut results = slice.results.into_iter();
+        for mut entry in slice.entries {
+            if self.is_full() {
+                break;
+            }
+            if !entry.certificate.is_empty() {
+                let header = results.next().expect("each certificate has its header");
+                match self.results.last() == Some(&header) {
+                    true => entry.certificate = Bytes::new(),
+                    false => self.results.push(header),
+                }
+            }
+            self.push_entry(entry);
+        }
+        self.entries.len() == end
+    }
+
+    fn push_entry(&mut self, entry: Settlement) {
+        let entry_bytes = entry.proof.len() + entry.certificate.len() + entry.transaction.len();
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(entry_bytes);
+        self.entries.push(entry);
+    }
+
     pub fn is_full(&self) -> bool {
         self.entries.len() == self.positions.len() || self.remaining_bytes == 0
     }
@@ -35,9 +92,7 @@ impl PageBuilder {
         let (mut batch_bytes, initial_bytes) = (0, self.remaining_bytes);
         while !self.is_full() && batch_bytes < TURN_BATCH_BYTES {
             let positions = self.positions[self.entries.len()..]
-                .chunk_by(|left, right| {
-                    (left.height, left.batch_index) == (right.height, right.batch_index)
-                })
+                .chunk_by(is_same_batch)
                 .next()
                 .expect("a position has no entry yet");
             let proven = (api.settlements.prove_entries(positions, self.block.clone()))
@@ -59,10 +114,7 @@ impl PageBuilder {
                     // A slice would keep the whole batch in memory.
                     transaction: Bytes::copy_from_slice(transaction.get_bytes()),
                 };
-                let entry_bytes =
-                    entry.proof.len() + entry.certificate.len() + entry.transaction.len();
-                self.remaining_bytes = self.remaining_bytes.saturating_sub(entry_bytes);
-                self.entries.push(entry);
+                self.push_entry(entry);
                 if self.remaining_bytes == 0 {
                     break;
                 }
@@ -70,5 +122,39 @@ impl PageBuilder {
         }
         (api.read_pool).charge_response(initial_bytes - self.remaining_bytes);
         Ok(())
+    }
+}
+
+fn is_same_batch(left: &FeedCursor, right: &FeedCursor) -> bool {
+    (left.height, left.batch_index) == (right.height, right.batch_index)
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::Height;
+
+    use super::*;
+
+    #[test]
+    fn slices_cover_a_page_and_split_no_batch() {
+        let positions = (0..560).map(|index| FeedCursor {
+            height: Height(1),
+            batch_index: index / 30,
+            transaction_index: index % 30,
+        });
+        let slices = PageBuilder::new(positions.collect(), 1).list_slices();
+        assert_eq!(
+            slices,
+            [
+                0..90,
+                90..180,
+                180..270,
+                270..360,
+                360..450,
+                450..540,
+                540..560
+            ]
+        );
+        assert!(PageBuilder::new(Vec::new(), 1).list_slices().is_empty());
     }
 }

@@ -1,7 +1,7 @@
 //! `FollowFeed`. The next pages are read and certified while earlier ones are sent, so neither the round trip
 //! to the validators nor that to the client leaves the link idle.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::{
     StreamExt,
@@ -28,6 +28,9 @@ const MAX_PENDING_PAGE_COUNT: usize = 8;
 const MAX_PENDING_BYTES: usize = 8 << 20;
 /// So several pages are pending while a reader catches up.
 const MAX_PAGE_BYTES: u32 = 4 << 20;
+/// Replaces [`super::PAGE_TRANSFER_DURATION`]. Several streams share the rate of reads, and a client abandons one
+/// whose page takes 2 s. A stream waits for no round trip between pages, so smaller ones are no slower.
+const STREAM_TRANSFER_DURATION: Duration = Duration::from_millis(250);
 
 struct PendingPage {
     /// A task, so that a client that does not read holds none of its member's permits. It ends with the stream.
@@ -92,9 +95,10 @@ pub(crate) fn open_stream(
 
 /// The task ends when the result is dropped.
 fn spawn_reader(
-    reader: PageReader,
+    mut reader: PageReader,
     connection: Arc<Connection>,
 ) -> mpsc::Receiver<Result<PendingPage, Status>> {
+    reader.transfer_duration = STREAM_TRANSFER_DURATION;
     let (sender, pages) = mpsc::channel(MAX_PENDING_PAGE_COUNT);
     tokio::spawn(async move {
         tokio::select! {

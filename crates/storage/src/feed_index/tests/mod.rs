@@ -29,6 +29,7 @@ fn create_block(height: Height) -> BlockPostings {
         transactions.collect()
     });
     BlockPostings {
+        member_entries: Default::default(),
         batches: batches.collect(),
     }
 }
@@ -88,7 +89,13 @@ fn search_in_an_empty_partition_is_bounded_and_completes_its_first_block() {
     };
     for height in 1..=3 {
         let batches = vec![vec![entry; 100]];
-        index.insert_block(Height(height), BlockPostings { batches });
+        index.insert_block(
+            Height(height),
+            BlockPostings {
+                batches,
+                ..BlockPostings::default()
+            },
+        );
     }
     let partition = FeedPartition::new(1, 2).unwrap();
     let listing = index.list_positions(FeedKey(0), partition, create_range(1, 3), 10);
