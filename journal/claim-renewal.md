@@ -41,7 +41,7 @@ In version 3, an expired transaction with an earlier date is a duplicate if all 
 The first rule also required that it make an id last longer. The reference model failed that at seed 82, since a change renews claims without rewriting their dates.
 Outcomes now depend only on whether a claim exists.
 
-**Cost.** Each answer to a resending of a later day has a second receipt; the time was not measured. A Byzantine validator can
+**Cost.** Each answer to a resending of a later day has a second receipt; the time was not measured. A Byzantine validator, or a client under `anonymous_access`, can
 [renew the ids](bugs/bug-other-bank-renews-id-with-expired-bytes.md) of a payment until its date leaves the window. A sender that reuses such an id within 2W days then gets `AM05`, which moves no money.
 
 ## The start of a window

@@ -18,7 +18,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
-| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 28 |
+| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 53 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 65 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 37 |
@@ -647,6 +647,7 @@ See [the lease](../freshness-lease.md).
 - [Python's `find_payment` was denied a reference of 32 hexadecimal digits](bug-python-lookup-denied-for-hexadecimal-reference.md)
 - [Python with only `submit` could not pay a settlement account](bug-python-submit-scope-settlement-account.md)
 - [The Python client sent the remittance of a `Void` in clear text](bug-python-void-has-clear-remittance.md)
+- [A refusal revealed whether another member had used an id](bug-refusal-reveals-foreign-id.md)
 - [A removed member got new batches from a validator that had replaced its disk](bug-removed-member-receives-payments.md)
 - [A `read-own` log reader missed the revocation of its credential](bug-revoked-own-log-never-denied.md)
 - [A pending read outlived its credential](bug-revoked-pending-lookup.md)

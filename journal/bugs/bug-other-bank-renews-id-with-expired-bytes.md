@@ -9,7 +9,7 @@
 **Fix.** A validator refuses an expired transaction that may renew its ids, unless the credential is of the member that owns them. It does not answer from the log instead:
 f + 1 such answers would report a sending that has renewed nothing, and the id could then pay twice.
 
-**Open.** A Byzantine validator can still order those bytes. No rule of the ledger was found that is better:
+**Open.** A Byzantine validator can still order those bytes, and so does one with `anonymous_access`, which ignores credentials. No rule of the ledger was found that is better:
 
 | Option | Verdict |
 |---|---|
@@ -17,6 +17,6 @@ f + 1 such answers would report a sending that has renewed nothing, and the id c
 | Only in the lane of the owner's validator | No resending of stored bytes gets a status while that one validator is down |
 | A fresh signature of the owner | Stored bytes come without a key, so it needs a new kind of transaction that a credential signs |
 
-**Test.** `test_the_payees_member_cannot_renew_an_id_with_an_expired_transaction` in `clients/python/tests/test_answers.py`. Its first version ran with anonymous access, under which a node ignores credentials.
+**Test.** `test_the_payees_member_cannot_renew_an_id_with_an_expired_transaction` in `clients/python/tests/test_answers.py`. Its first version ran with anonymous access, and remains as the expected failure `test_the_payees_member_cannot_renew_an_id_under_anonymous_access`.
 
 **Cost.** A system that relays another member's expired bytes of an earlier date gets a refusal instead of their status. A lookup still gives it.

@@ -28,6 +28,7 @@ from vatrena import (
 from vatrena._connection import Connection
 from vatrena._submission import _submit_to_validator
 from vatrena.status import Answer
+from vatrena.transaction import Transaction
 from vatrena.v1 import ledger_pb2
 
 _OVERDRAFT_AMOUNT = "5000000"
@@ -240,6 +241,69 @@ def test_the_payees_member_cannot_renew_an_id_with_an_expired_transaction(
                 assert send_payment(client, tmp_path, "2", details, later_date).is_settled
                 with pytest.raises(WithheldError):
                     send_payment(client, tmp_path, "2", other_details, later_date)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=WithheldError, reason="anonymous_access ignores the credential"
+)
+def test_the_payees_member_cannot_renew_an_id_under_anonymous_access(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, reference="1001")
+    genesis_path = tmp_path / "genesis.toml"
+    advance_to_day = create_clock(binary, tmp_path, monkeypatch)
+    with (
+        run_devnet(binary, tmp_path, 2, ("--id-retention-days=2",)),
+        Client(genesis_path) as client,
+    ):
+        signed = send_payment(client, tmp_path, "1", details, first_date).receipt.transaction
+        issue = "credential issue payee --member=member-1 --scope=submit,read-own"
+        subprocess.run([binary, *issue.split()], cwd=tmp_path, check=True)
+    for day in (2, 3):
+        advance_to_day(day)
+        confirmation = [binary, "member", "confirm-clock", "--dir=validator-1"]
+        subprocess.run(confirmation, cwd=tmp_path, check=True)
+        with (
+            run_devnet(binary, tmp_path, 2),
+            Client(genesis_path, credential=tmp_path / "payee.pem") as payee_client,
+            Client(genesis_path) as client,
+        ):
+            if day == 2:
+                payee_client.submit_transactions([signed])
+            else:
+                later_date = first_date + timedelta(days=day)
+                assert send_payment(client, tmp_path, "2", details, later_date).is_settled
+
+
+def test_the_answer_to_another_member_does_not_reveal_whether_an_id_is_used(
+    binary: str, tmp_path: Path
+) -> None:
+    today, genesis_path = datetime.now(UTC).date(), tmp_path / "genesis.toml"
+    with (
+        run_devnet(binary, tmp_path, 2, ("--id-retention-days=3",)),
+        Client(genesis_path) as client,
+    ):
+        details = PaymentDetails(0, reference="USED")
+        paid_body = send_payment(client, tmp_path, "1", details, today).receipt.transaction.body
+        issue = "credential issue other --member=member-1 --scope=submit"
+        subprocess.run([binary, *issue.split()], cwd=tmp_path, check=True)
+    for path in tmp_path.glob("validator-*/node.toml"):
+        setting = "anonymous_access = false"
+        path.write_text(re.sub(r"anonymous_access = \w+", setting, path.read_text()))
+    with (
+        run_devnet(binary, tmp_path, 2),
+        Client(genesis_path, credential=tmp_path / "other.pem") as client,
+    ):
+        # The second signer covers the payer's genuine bytes, which the payee's bank has.
+        for signer in ("member-1.EUR", paid_body.payer):
+            key = SecretKey.load_file(tmp_path / "keys" / f"{signer}.key")
+            expires_at_ms = int(time.time() * 1000) - 600_000
+            body = replace(paid_body, payer=signer, key=key.public_key, expires_at_ms=expires_at_ms)
+            for reference in ("USED", "UNUSED"):
+                details, yesterday = PaymentDetails(0, reference=reference), today - timedelta(1)
+                expired = Transaction.sign_body(body, b"", key, details, yesterday)
+                with pytest.raises(QuotaExceededError, match="only a credential of the payer's"):
+                    client.submit_transactions([expired])
 
 
 def test_an_expired_receipt_does_not_get_a_future_payment_sent(

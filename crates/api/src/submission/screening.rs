@@ -284,8 +284,17 @@ fn forecast_outcome(
     now_ms: u64,
     used_ids: &UsedIds,
 ) -> Forecast {
-    let authorization = ledger.authorize_transaction(transaction, now_ms, used_ids);
     let rules = ledger.get_rules();
+    // The payee's bank has these bytes too, and any account can sign a header with another member's ids.
+    // So this must not depend on `used_ids`, or the refusal would reveal whether those are used.
+    if rules.may_renew_after_expiry(transaction, now_ms)
+        && let Some(header) = transaction.get_payment_header()
+        && (ticket.session.principal.get_charged_member())
+            .is_some_and(|member| member != header.member)
+    {
+        return Forecast::ForeignRenewal;
+    }
+    let authorization = ledger.authorize_transaction(transaction, now_ms, used_ids);
     let is_repetition = match authorization {
         Err(Outcome::SequenceUsed | Outcome::IdUsed) => true,
         Err(Outcome::UnknownPayer | Outcome::WrongMember) => false,
@@ -293,15 +302,6 @@ fn forecast_outcome(
             transaction.is_version_6() && !used_ids.find_used_fields(transaction, &rules).is_empty()
         }
     };
-    // The payee's bank has these bytes too. `used_ids` may omit claims, so only a known one rules out a renewal.
-    if rules.may_renew_after_expiry(transaction, now_ms)
-        && let Some(header) = transaction.get_payment_header()
-        && (ticket.session.principal.get_charged_member())
-            .is_some_and(|member| member != header.member)
-        && used_ids.is_renewal(transaction, now_ms)
-    {
-        return Forecast::ForeignRenewal;
-    }
     if let Ok(index) = authorization
         && is_repetition
         && rules.id_window_days.is_some()
