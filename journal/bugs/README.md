@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 106 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 99 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 100 |
 | [Input was misread](#input-was-misread) | 48 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
@@ -160,6 +160,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A deadline was final although a row of a payment file was valid](bug-file-attempt-expired-then-settles.md)
 - [A deadline reported "expired" after a concurrent attempt had settled](bug-finished-attempt-reported-expired.md)
 - [A repeated sequence had no final outcome after the retention](bug-forgotten-sequence-never-final.md)
+- [The former owner of a BIC got the status of the new owner's payment](bug-former-owner-gets-other-status.md)
 - [An id that a frozen payer added was reported as rejected](bug-frozen-payer-added-id-rjct.md)
 - [With a full disk, a deadline ignored a recorded attempt](bug-full-disk-hides-recorded-attempt.md)
 - [With `--ignore-title`, next month's file was reported as settled](bug-ignore-title-false-settled.md)

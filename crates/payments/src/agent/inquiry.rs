@@ -303,15 +303,14 @@ impl Agent<'_> {
             true => [&agents.debtor, &agents.instructing],
             false => [&agents.creditor, &agents.instructed],
         };
-        // The receiver of a status request about the bank's own transaction is not its owner.
-        let is_own = (ids.into_iter().flatten()).any(|id| self.find_agent(id) == Some(self.member));
+        // The receiver of a status request about the bank's own transaction is not its owner, also after a move of its id.
+        let is_own = (ids.into_iter().flatten()).any(|id| self.may_have_owned(id));
         let counterparty = (reference.counterparty.iter())
             .filter(|id| !is_own && self.find_agent(id) != Some(self.member));
         let mut former_owners = Vec::new();
         for id in ids.into_iter().flatten().chain(counterparty) {
             let (owner, previous_count) = (self.find_agent(id), former_owners.len());
-            let members = (self.former_ids.iter_owners(id))
-                .filter_map(|name| self.genesis.find_member(&name));
+            let members = self.iter_all_owners(id);
             former_owners.extend(members.filter(|&member| Some(member) != owner));
             if owner.is_some() && former_owners.len() == previous_count {
                 return Vec::new();
@@ -320,6 +319,34 @@ impl Agent<'_> {
         former_owners.sort();
         former_owners.dedup();
         former_owners
+    }
+
+    /// Iterates over the present owner of `id` and the members that may have had it.
+    fn iter_all_owners(self, id: &RoutingId) -> impl Iterator<Item = ValidatorIndex> {
+        let former_owners = (self.former_ids.iter_owners(id))
+            .filter_map(move |name| self.genesis.find_member(&name));
+        self.find_agent(id).into_iter().chain(former_owners)
+    }
+
+    /// Returns whether this bank has `id`, or may have had it.
+    fn may_have_owned(self, id: &RoutingId) -> bool {
+        self.iter_all_owners(id).any(|owner| owner == self.member)
+    }
+
+    /// Returns whether `inquiry` is a status request whose quoted sender has moved to or from this bank, and whose
+    /// quoted receiver does not show the direction. It may mean an own transaction that has never arrived.
+    pub(super) fn has_ambiguous_direction(self, inquiry: &Inquiry) -> bool {
+        let agents = &inquiry.reference.agents;
+        let (sender_ids, receiver_ids) = match is_sent_by_debtor(inquiry.namespace) {
+            true => (&agents.debtor, &agents.creditor),
+            false => (&agents.creditor, &agents.debtor),
+        };
+        let is_only_own = |id| self.iter_all_owners(id).all(|owner| owner == self.member);
+        inquiry.message_type == MessageType::StatusRequest
+            && !inquiry.former_owners.is_empty()
+            && inquiry.reference.debtor_member.is_none()
+            && sender_ids.iter().any(|id| self.may_have_owned(id))
+            && !receiver_ids.iter().any(is_only_own)
     }
 
     /// Returns what the report on `inquiry` quotes of its payment, `transaction`.

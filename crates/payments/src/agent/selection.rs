@@ -119,12 +119,27 @@ impl Agent<'_> {
         F: Future<Output = Result<Finding<StoredPayment>, E>>,
     {
         let finding = self.select_among_owners(inquiry, look_up_claim).await?;
+        let is_direction_ambiguous = self.has_ambiguous_direction(inquiry);
+        let create_ambiguity = || {
+            Finding::Mismatch(Mismatch::create_unproven(
+                "the quoted agent has moved between this bank and another, so the request may mean the transaction \
+                 of either; quote both agents in OrgnlTxRef, or give DbtrAgt only its member name in FinInstnId/Nm",
+            ))
+        };
+        if is_direction_ambiguous
+            && matches!(&finding, Finding::Found(payment) if get_owner(&payment.receipt.transaction) != self.member)
+        {
+            return Ok(create_ambiguity());
+        }
         for &owner in &inquiry.former_owners {
             let is_selected = matches!(&finding, Finding::Found(payment)
                 if get_owner(&payment.receipt.transaction) == owner);
             if !is_selected
                 && (Box::pin(self.find_payment(inquiry, owner, look_up_claim)).await?).is_possible()
             {
+                if is_direction_ambiguous {
+                    return Ok(create_ambiguity());
+                }
                 return Ok(Finding::Mismatch(Mismatch::create_unproven(format_args!(
                     "the quoted agent has moved from {}, which also has a transaction with these ids; name the bank \
                      in question by an id that has never moved in InstdAgt or Assgne, or as the only content of \

@@ -139,6 +139,82 @@ fn a_return_names_its_bank_if_both_owners_of_a_bic_have_used_its_id() {
     }
 }
 
+/// Returns a payment from [`MOVED_BIC`] to the bank at `creditor_index`.
+fn create_moved_payment(creditor_index: usize) -> Fields {
+    Fields {
+        debtor_agent: MOVED_BIC.into(),
+        creditor_agent: BICS[creditor_index].into(),
+        ..Fields::create_payment("T1")
+    }
+}
+
+#[test]
+fn a_status_request_with_a_moved_own_bic_selects_no_incoming_payment() {
+    // The first bank pays before the move, and the third one after it.
+    for (bank, other_bank) in [(0, 2), (2, 0)] {
+        for has_arrived in [true, false] {
+            let mut banks = Banks::new();
+            for (debtor, creditor) in [(0, 2), (2, 0)] {
+                banks.move_bic(debtor);
+                if has_arrived || debtor != bank {
+                    let xml = create_moved_payment(creditor).format_transfer();
+                    assert_eq!(banks.post_message(debtor, &xml), "ACSC");
+                }
+            }
+            let (own, incoming) = (create_moved_payment(other_bank), create_moved_payment(bank));
+            let ambiguous = Fields {
+                creditor_agent: String::new(),
+                ..own.clone()
+            };
+            for receiver in [BICS[other_bank], MOVED_BIC, ""] {
+                let status = banks.post_message(bank, &ambiguous.format_status_request(receiver));
+                assert!(
+                    status.starts_with("PDNG"),
+                    "{status} for bank={bank}, has_arrived={has_arrived}, receiver={receiver}"
+                );
+            }
+            for (fields, is_settled) in [(own, has_arrived), (incoming, true)] {
+                let xml = fields.format_status_request(BICS[other_bank]);
+                assert_eq!(
+                    banks.post_message(bank, &xml) == "ACSC",
+                    is_settled,
+                    "{xml}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_status_request_with_a_moved_own_bic_selects_no_incoming_return() {
+    let mut banks = Banks::new();
+    banks.move_bic(2);
+    let payment = Fields {
+        creditor_agent: MOVED_BIC.into(),
+        ..Fields::create_payment("T1")
+    };
+    assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
+    assert_eq!(
+        banks.post_message(2, &payment.format_return("R1", "")),
+        "ACSC"
+    );
+    let request_status = |banks: &mut Banks, debtor_agent: &str| {
+        let quotation = Fields {
+            debtor_agent: debtor_agent.into(),
+            creditor_agent: MOVED_BIC.into(),
+            ..Fields::create_quotation("R1")
+        };
+        let xml = quotation.format_status_request(BICS[2]).replace(
+            "<OrgnlTxId>",
+            "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>",
+        );
+        banks.post_message(0, &xml)
+    };
+    // The first bank has had this BIC, so it may mean a return of its own that has not arrived.
+    assert_eq!(request_status(&mut banks, ""), "PDNG NARR");
+    assert_eq!(request_status(&mut banks, BICS[0]), "ACSC");
+}
+
 #[test]
 fn a_resent_follow_up_keeps_its_status_after_either_bic_has_left_the_directory() {
     let payment = Fields::create_payment("T1");

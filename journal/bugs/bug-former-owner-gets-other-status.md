@@ -1,0 +1,17 @@
+# The former owner of a BIC got the status of the new owner's payment
+
+**Found by** a model that wrote none of the code, in a test of [the former owners of an id](bug-moved-bic-selects-unsigned-payment.md).
+
+**Symptom.** A bank's payment to a second bank was rejected. Its `DbtrAgt` moved to the second bank, which paid the first with the same `TxId` and date. The first bank's pacs.028 about its own payment, with the second as `InstdAgt`, got `ACSC`.
+
+**Cause.** The gateway took the direction of the payment from today's directory. Since the `DbtrAgt` was no longer the bank's own, it took `InstdAgt` for the debtor's bank, and skipped the former owners. But the `InstdAgt` of a pacs.028 is the other bank in either direction.
+
+The same assumption had further triggers: the bank's own payment had never arrived, the new owner asked about such a payment, or the request was about a return and its `CdtrAgt` had moved.
+
+**Fix.** An id that the bank may have had counts as its own, so `InstdAgt` rules out no former owner. If the sender's agent has moved to or from the bank, a status request selects another bank's transaction only if the receiver's agent or the debtor's member name shows the direction. Otherwise it gets `PDNG`.
+
+The other messages do not have the mistake, by a reading of the code. Only the creditor's bank sends a pacs.002, pacs.004 or camt.029, and a camt.056 looks up only the bank's own ids.
+
+**Tests.** `a_status_request_with_a_moved_own_bic_selects_no_incoming_payment` and `a_status_request_with_a_moved_own_bic_selects_no_incoming_return` in `crates/payments/tests/rule/messages/selection.rs`.
+
+**Cost.** A bank that has had a BIC must also quote `CdtrAgt` to ask about a payment that it has received from that BIC.
