@@ -11,7 +11,7 @@
 | 9 | 101 | 0.33 / 0.44 | 0.51 | 45 |
 | 17 | 22 | 0.15 / 0.42 | 0.36 | 40 |
 
-All but the first measure are medians. So the feeds were late before any read went to the disk, and the disk then kept them late.
+The figures of threads and disks are those of the median validator. So the feeds were late before any read went to the disk, and the disk then kept them late.
 The lookups of 1.8 s were a wrong lead: the lookup of a reserved payment waits for its final state.
 
 ## The changes
@@ -26,3 +26,30 @@ The lookups of 1.8 s were a wrong lead: the lookup of a reserved payment waits f
 | A stream's page had the bytes of 1 s at the node's whole limit, so three readers exceeded their timeout of 2 s | It has those of 250 ms |
 
 Rejected on paper: a lowest limit on reads of a quarter of the link's other traffic, as catch-up has. Any client could then overload an overstated link that the ledger fills to 80%.
+
+## Figures
+
+**Nothing here was timed on hosts, and the changes were timed only together.** The runs alternate on a heavily oversubscribed machine: `local-instant` for 15 s with four validators, `pace_api`, 2,000 Mbit/s and `batch_cache_mib = 32`.
+The settlements' p50 shows how busy the machine was. Latencies are in ms, without the first 5 s.
+
+| At 18,000 a second | Before | After |
+|---|---|---|
+| Settlement, p50 | 195; 314; 645 | 116; 211; 257 |
+| Final status, p50 | 3,119; 11,624; 11,739 | 313; 572; 825 |
+| Final status, p99 | 5,272; 14,574; 15,950 | 549; 1,658; 2,329 |
+| Timed out, of which about 130 by design | 127; 114,193; 119,174 | 127; 139; 115 |
+| `api-read`, millicores | 219; 174; 149 | 55; 73; 80 |
+| `witness`, millicores | 21; 15; 13 | 21; 20; 19 |
+| Memory, MiB | 745; 792; 795 | 879; 1,015; 985 |
+
+At 15,000 a second, the old version collapsed in one of two pairs, and was 18 ms faster at p50 in the other. At 4,000 both were alike.
+In virtual time, a reader whose hedges all win opens at most 25 streams a minute instead of 300, and a thread that runs every 20 ms uses its whole limit instead of 33%.
+
+With `scripts/shared-queue-readers.sh` and a link that is overstated fourfold, 0.00% of the control messages exceeded Δ. The largest delay was 72, 76 and 87 ms, against 71 and 78 before.
+
+## What stands in the way
+
+- **Reads from the disk.** With `batch_cache_mib = 1` at 12,000 a second, the final status took 1,968, 1,007 and 313 ms at p50, against 436, 344 and 3,078 before, and followed the machine's load. So the concurrent slices showed no gain here, where
+  the CPU is the limit. They stay for disks whose latency is. A feed of 29,000 entries a second pays for them and for the pass over each block with 20 millicores instead of 14. A resolution from the disk still costs the hashing of its whole batch.
+- **The witnesses.** Four feeds show no gain from the shared pass, and 64 were not measured. Each validator still signs once per feed and block.
+- **The settlement.** A final status needs two settlements and two pages. With settlements of 373 ms on hosts, its p50 cannot be much below 800 ms.
