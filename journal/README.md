@@ -48,6 +48,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [Fetching what an owner did not deliver](lane-retrieval.md)
 - [Bounding what a peer can cause on the bulk plane](bulk-plane-bounds.md)
 - [A byte budget for the bulk plane](byte-budget.md)
+- [Dissemination on saturated uplinks](saturated-uplinks.md)
 - [The cost of verifying signatures](signature-pooling.md)
 - [What one verification and one decoding cost](verification-and-decoding.md)
 - [Which validators check a batch, and in which order](verification-order.md)

@@ -765,6 +765,7 @@ See [the lease](../freshness-lease.md).
 - [Validators that censor few payments keep their clients](bug-rare-censors-keep-clients.md)
 - [The Rust client kept sending its reads to a paused validator](bug-reads-stay-at-paused-validator.md)
 - [Byzantine owners filled the honest uplinks with copies for each other](bug-relayed-copies-fill-honest-uplinks.md)
+- [Under overload, owners gave their copies to relays whose uplinks were full too](bug-full-relays-shed-copies-under-overload.md)
 - [Repeated stalls restart the wait for a silent peer](bug-repeated-stalls-renew-dead-peer.md)
 - [A peer that became responsive again waited for a lane's tip](bug-responsive-peer-misses-tip.md)
 - [Rolling restarts stopped settlement](bug-restart-replays-minutes-of-log.md)
