@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 106 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 100 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 101 |
 | [Input was misread](#input-was-misread) | 48 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
@@ -223,6 +223,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A settled return got 400 after its debtor agent had left the directory](bug-settled-return-refused-after-bic-change.md)
 - [Two payments with a `seq:` id could not be selected](bug-short-form-of-sequence-hides-payment.md)
 - [The gateway rejected a payment by an outdated directory](bug-stale-directory-rejects-valid-payment.md)
+- [A paused gateway applied an answer to the payment of a BIC's former owner](bug-stale-gateway-answers-moved-bic.md)
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
 - [A new statement leaves the pages of an earlier one beside it](bug-statement-keeps-page-of-earlier-run.md)
 - [A status request by UETR got the status of an incoming payment](bug-status-request-by-uetr-selects-incoming-payment.md)

@@ -136,9 +136,6 @@ impl Gateway {
 
     async fn read_snapshot(&self, read_at: Instant) -> Result<AccountSnapshot> {
         let client = &self.bank.client;
-        let directory = client.get_directory().await?;
-        let directory = directory
-            .context("the network has no directory of routing ids; see `vatrena member approve`")?;
         let genesis = self.get_genesis();
         let name = genesis.validators[self.member].name;
         let names = genesis
@@ -152,10 +149,23 @@ impl Gateway {
                 result => result.map(|proof| Some(proof?.account)),
             }
         }));
-        let (accounts, former_ids) = tokio::join!(accounts, self.read_former_ids(&directory));
+        let previous = self.accounts.borrow().clone();
+        let (directory, accounts, mut former_ids) =
+            tokio::join!(client.get_directory(), accounts, self.read_former_ids());
+        let directory = directory?
+            .context("the network has no directory of routing ids; see `vatrena member approve`")?;
+        // The concurrent read of `former_ids` may precede a move that has led to a new `directory`.
+        if previous.is_none_or(|previous| previous.directory != directory) {
+            former_ids = self.read_former_ids().await;
+        }
+        let mut former_ids = former_ids?;
+        // The ledger records no move before protocol version 3.
+        if let Some(initial) = genesis.get_directory() {
+            former_ids.record_losses(&initial, &directory);
+        }
         let mut snapshot = AccountSnapshot {
             directory,
-            former_ids: former_ids?,
+            former_ids,
             payers: HashMap::default(),
             keys: BTreeMap::new(),
             read_at,
@@ -180,18 +190,17 @@ impl Gateway {
         Ok(snapshot)
     }
 
-    /// Call it after the read of `directory`, so that the result includes each move that led to it.
-    async fn read_former_ids(&self, directory: &Directory) -> Result<FormerRoutingIds> {
+    async fn read_former_ids(&self) -> Result<FormerRoutingIds> {
         let mut former_ids = FormerRoutingIds::default();
-        if let Some(holder) = directory.members.get(usize::from(FormerRoutingIds::HOLDER)) {
+        if let Some(holder) = self
+            .get_genesis()
+            .validators
+            .get(usize::from(FormerRoutingIds::HOLDER))
+        {
             let proof = self.bank.client.get_account(holder.name).await?;
             let status = &proof.context("a member has no account")?.account.status;
             let stored = (status.get_member_record()).and_then(|record| record.directory.clone());
             former_ids.0 = stored.unwrap_or_default();
-        }
-        // The ledger records no move before protocol version 3.
-        if let Some(initial) = self.get_genesis().get_directory() {
-            former_ids.record_losses(&initial, directory);
         }
         Ok(former_ids)
     }

@@ -180,7 +180,8 @@ impl Submission<'_> {
     }
 
     /// The snapshot may lack an agent, an account or a currency that the hub already knows. So only valid payments,
-    /// which the ledger checks again, and answers to known reservations go without a read.
+    /// which the ledger checks again, and answers to known reservations go without a read. An answer that names its
+    /// payment's bank only by a routing id needs one, since that id may have moved to a bank with an equal payment id.
     fn needs_current_snapshot(self, plan: &RequestPlan) -> bool {
         match plan {
             RequestPlan::Transfers(plan) => {
@@ -188,7 +189,9 @@ impl Submission<'_> {
             }
             RequestPlan::References(message, inquiries) => {
                 message.message_type != MessageType::StatusReport
-                    || (inquiries.iter()).any(|planned| planned.answer.is_none())
+                    || (inquiries.iter()).any(|planned| {
+                        planned.answer.is_none() || planned.inquiry.depends_on_directory()
+                    })
             }
         }
     }

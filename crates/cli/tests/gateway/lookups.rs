@@ -1,9 +1,13 @@
 //! An outdated directory gives no message a final status.
 
+use std::time::Duration;
+
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use vatrena_gateway::hub_client::format_answer;
 use vatrena_types::Directory;
 
-use crate::harness::Devnet;
+use crate::harness::changes::{prepare_change, submit_change};
+use crate::harness::{Devnet, Signal, send_signal};
 use crate::hub::*;
 
 /// Returns once the directory in force gives `bic` to the member at `index`.
@@ -70,6 +74,53 @@ async fn a_return_with_a_moved_bic_pays_nobody_if_both_owners_have_used_its_id()
     );
     let named = message.replace("</RtrRsnInf>", &agent);
     assert_eq!(creditor.post_message(&named).await, "ACSC");
+}
+
+/// The answer arrives while the gateway is stopped, so its snapshot predates the move.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_answer_at_a_paused_gateway_settles_no_payment_of_the_former_owner_of_a_bic() {
+    const MOVED_BIC: &str = "NEWBANK0";
+    let devnet = start_devnet();
+    let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
+    let directory = devnet.get_directory();
+    let submit = prepare_change(directory, "--set instant_timeout_ms=60000", &members);
+    submit_change(directory, &submit);
+    let mut creditor = Hub::open_connection(&devnet, 1).await;
+    let reserve_payment = async |index, amount| {
+        assign_bic(&devnet, MOVED_BIC, index);
+        let debtor = Hub::open_connection(&devnet, index).await;
+        let payment = format_payment("T1", amount, true).replace(BIC_A, MOVED_BIC);
+        let client = debtor.client.clone();
+        tokio::spawn(async move { client.post_message(payment).await });
+        let request = format_status_request("T1").replace(BIC_A, MOVED_BIC);
+        let reservation = tokio::time::timeout(Duration::from_secs(30), async {
+            while debtor.post_message(&request).await != "PDNG" {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+        reservation.await.expect("T1 is not reserved");
+    };
+    reserve_payment(0, "5.00").await;
+    creditor.wait_for_message("pacs.008", "T1").await;
+    // A status request makes the gateway read the directory.
+    creditor.post_message(&format_status_request("T0")).await;
+
+    let pid = devnet.read_file("gateway-1/gateway.pid");
+    let pid = pid.trim().parse().unwrap();
+    send_signal(pid, Signal::STOP);
+    reserve_payment(2, "80.00").await;
+    let answer = format_answer("T1", MOVED_BIC, None);
+    let (status, ()) = tokio::join!(creditor.post_message(&answer), async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        send_signal(pid, Signal::CONT);
+    });
+    assert_eq!(status, "PDNG NARR");
+    assert_eq!(devnet.read_balance("member-1.EUR"), "1000000.00");
+
+    let element = format!("<BICFI>{MOVED_BIC}</BICFI>");
+    let named_answer = answer.replace(&element, "<Nm>member-2</Nm>");
+    assert_eq!(creditor.post_message(&named_answer).await, "ACSC");
+    assert_eq!(devnet.read_balance("member-1.EUR"), "1000080.00");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

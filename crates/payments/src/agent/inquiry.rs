@@ -90,6 +90,12 @@ impl Inquiry {
         (self.ids.iter()).any(|id| matches!(id.to_canonical(), PaymentId::Uetr(_)))
     }
 
+    /// Returns whether only a routing id tells the payment from another bank's, so that a change of the directory
+    /// can change its meaning.
+    pub fn depends_on_directory(&self) -> bool {
+        !self.has_uuid() && self.sequence.is_none() && self.reference.debtor_member.is_none()
+    }
+
     /// Returns the key under which an instant payment with these ids awaits its answer, if only one can.
     pub fn get_reservation_key(&self) -> Option<ReservationKey> {
         (self.owners.len() == 1 && self.former_owners.is_empty())
