@@ -2,7 +2,7 @@
 
 ## Problem
 
-At 78 MB/s, a validator receives 2,750 batches a second. On 64 hosts (c3da6256), `bulk` took 290 millicores and `batch-writer` 250, for 200 to 420 syncs a second.
+At 78 MB/s, a validator receives 2,750 batches a second. [On 64 hosts](speed-of-0.7.0.md) (c3da6256), `bulk` took 290 millicores and `batch-writer` 250, for 200 to 420 syncs a second.
 In the writer's profile, 49 millicores zeroed new pages of the page cache, 82 rang the disk's doorbell and switched threads, and most of the rest was ext4's work per page.
 
 ## Direct writes

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On 64 hosts at 150,000 payments a second, execution, its hashes, its indexes and its snapshots took 0.53 cores, and a backlog executed at 250,000 to 340,000 a second. The profile was mostly waits for memory:
+[On 64 hosts](hosts-at-0.7.0.md) at 150,000 payments a second, execution, its hashes, its indexes and its snapshots took 0.53 cores, and a backlog executed at 250,000 to 340,000 a second. The profile was mostly waits for memory:
 
 - `authorize_transaction` read the first byte of each transaction's encoding, which nothing had prefetched. That was four fifths of the function.
 - A payment looked up its two accounts six times, and `hashbrown` takes two dependent misses whose addresses cannot be prefetched.
@@ -56,7 +56,7 @@ The last row is the gain of the reads that span blocks; six threads then read al
 
 ## On hosts
 
-One run of `main` with df2a5d03, on slower CPUs than the first, sampled each second. Without steal, a backlog executed at 122 blocks a second, or about 950,000 payments, and then waited for the next stored block.
+[One run](speed-of-0.7.0.md) of `main` with df2a5d03, on slower CPUs than the first, sampled each second. Without steal, a backlog executed at 122 blocks a second, or about 950,000 payments, and then waited for the next stored block.
 With 1.9 to 2.6 cores of steal it executed at 60 to 73 blocks a second, or about 470,000 to 570,000 payments.
 
 ## What did not gain, or was not built

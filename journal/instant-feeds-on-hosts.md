@@ -2,7 +2,7 @@
 
 ## The problem
 
-`main-instant` collapsed on 64 hosts: the creditor's notice took 6.4 s at p50, and a third of the payments timed out. Small banks were as late as large ones. These are the validators' timelines, in samples of one second:
+`main-instant` collapsed [on 64 hosts](speed-of-0.7.0.md): the creditor's notice took 6.4 s at p50, and a third of the payments timed out. Small banks were as late as large ones. These are the validators' timelines, in samples of one second:
 
 | Sample | New streams a second, of 69 readers | `witness`, running / waiting for a core | `api-read`, running | Disk reads, MB/s |
 |---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 ## Where the time goes
 
-One healthy run of `main` on 64 hosts (c3da6256), the median host's mean in ms: a batch has a quorum of acknowledgements 85 after sealing, and is final 61 later. Of those 146, voting takes 47: three hops of about 14, and two syncs of 0.7.
+One healthy run of `main` [on 64 hosts](speed-of-0.7.0.md) (c3da6256), the median host's mean in ms: a batch has a quorum of acknowledgements 85 after sealing, and is final 61 later. Of those 146, voting takes 47: three hops of about 14, and two syncs of 0.7.
 So the proposal follows sealing by 99. The floor for that is about 86: the workload's bulk delay of 45, a check and a sync, half an interval, and one hop. The healthy pipeline has no large wait left.
 
 With exactly a quorum it has one. A poll stays open for the slowest round trip, but each answer showed only what its sender held when the poll arrived.

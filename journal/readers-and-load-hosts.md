@@ -38,7 +38,7 @@ The bytes need 4.5 s. The rest is the growth of each node's limit from 5%, which
 
 ## The load generator
 
-In one healthy run on hosts, the whole slowest 1% came from a load host with a steal of 55%. A payment passed through a dispatcher thread and six tasks on four workers, and a fifth of the CPU time went into wake-ups.
+In one healthy [run on hosts](speed-of-0.7.0.md), the whole slowest 1% came from a load host with a steal of 55%. A payment passed through a dispatcher thread and six tasks on four workers, and a fifth of the CPU time went into wake-ups.
 The client library is unchanged. The runs have one load process and four validators.
 
 | Change | Payments a second | Millicores | Context switches a second | Commit p50 |

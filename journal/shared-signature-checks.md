@@ -98,7 +98,7 @@ Few blocks were large enough to be deferred. The tests of that case are `deferre
 
 ### On 64 hosts
 
-One run each at 150,000 payments a second, with other changes of that hour. The last two columns are from one set of hosts. On it, AVX-512 code took about half as long again in other threads too, so its CPU was probably another model. Figures are of the median validator.
+[One run each](speed-of-0.7.0.md) at 150,000 payments a second. The later build, df2a5d03, also has other changes. The last two columns are from one set of hosts. On it, AVX-512 code took about half as long again in other threads too, so its CPU was probably another model. Figures are of the median validator.
 
 | | Before, on other hosts | `main` | `main-crash`, after the crash |
 |---|---|---|---|

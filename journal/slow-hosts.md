@@ -68,6 +68,6 @@ It now measures until a quorum holds the batch, which gives 119 ms. The bound is
 ## What stays
 
 - **Validators on links of 1 to 3 s** are 2.9 s behind in virtual time. On hosts they were 4 to 8 s behind, while pushes brought 99.5% of their bytes. One lost push costs a round trip of waiting and one of fetching, or 8 s. The longest lags, up to 14 s, followed 20 MB that were not pushed in the first second of the load. Probably the owners had not received a status yet; that was not measured.
-- **With 31 down on hosts,** at df2a5d03, a survivor relayed 0.03 MB/s and fetched under 0.01 of the ledger, and a quorum still took 203 ms to acknowledge. It waits for the slowest of 33 hosts, which lost 48% of its CPU time.
+- **With 31 down [on hosts](speed-of-0.7.0.md),** at df2a5d03, a survivor relayed 0.03 MB/s and fetched under 0.01 of the ledger, and a quorum still took 203 ms to acknowledge. It waits for the slowest of 33 hosts, which lost 48% of its CPU time.
 - **A laggard executes little until it has caught up,** since new batches take most of its input. At a spare 20 MB/s, its lag grew to 15 s and then vanished at once.
 - **Withheld batches** arrive 100 ms after their finality at p50, and 210 at p99. An announcement has only eight bytes of the digest, so an earlier request needs another message.

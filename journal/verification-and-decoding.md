@@ -3,7 +3,7 @@
 ## Problem
 
 [On 64 hosts](hosts-at-0.7.0.md), `verify` and `batch-check` took 1.35 of a validator's 3.3 cores, and 7 µs per signature seemed twice the library's cost.
-A profile of c3da6256 in `main` did not confirm that: `verify` took 0.62 cores, or 4.1 µs, and the library alone needs 3.2 to 3.9 on a busy core of that type.
+A [profile](speed-of-0.7.0.md) of c3da6256 in `main` did not confirm that: `verify` took 0.62 cores, or 4.1 µs, and the library alone needs 3.2 to 3.9 on a busy core of that type.
 
 ## The count
 
