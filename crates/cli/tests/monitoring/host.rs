@@ -12,7 +12,7 @@ use vatrena_client::{
 };
 use vatrena_network::tls;
 use vatrena_node::key_file::read_secret_key;
-use vatrena_node::operator::{FindingCode as Code, Verdict};
+use vatrena_node::operator::{FindingCode as Code, MemberState, Verdict};
 use vatrena_types::testing::{TestNetwork, derive_key};
 use vatrena_types::{Transaction, TransactionBody};
 
@@ -134,8 +134,19 @@ fn damage_that_no_peer_can_repair_is_reported() {
     cluster.wait_until_healthy();
     let segments = cluster.list_files("validator-0/data/batches/segments");
     overwrite_range(&segments[0], 300_000, 1);
-    let report = cluster.wait_for_finding(NODE, Code::DamagedData, &[]);
-    assert_eq!(report.verdict, Verdict::Degraded);
+    cluster.wait_for_finding(NODE, Code::DamagedData, &[]);
+    // A validator that cannot serve a batch counts as faulty, once its control thread has reported that.
+    let report = cluster.wait_for_report(NODE, "only the damage, and its own fault", |report| {
+        let codes = report.findings.iter().map(|finding| finding.code);
+        codes.eq([
+            Code::ToleranceExceeded,
+            Code::DamagedData,
+            Code::IncompleteLog,
+        ])
+    });
+    assert_eq!(report.findings[1].impact, Verdict::Degraded);
+    assert_eq!(report.members[0].state, MemberState::StorageFault);
+    assert_eq!(report.verdict, Verdict::AtRisk);
 }
 
 #[test]
