@@ -83,7 +83,8 @@ async fn a_quorum_of_equal_denials_tells_the_scope_from_the_credential() {
     }
 }
 
-/// The lookups take 3,000 further calls. While the clock stands still, the limit on repeated calls admits 2,000.
+/// While the clock stands still, the limit on repeated calls admits 2,000. So the 2,001 lookups fail if
+/// even one call of each counts as repeated.
 #[tokio::test]
 async fn the_calls_for_a_quorum_of_denials_are_not_limited_like_repeated_calls() {
     let behaviors = [Behavior::FailLookups(Code::PermissionDenied); 7];
@@ -95,7 +96,7 @@ async fn the_calls_for_a_quorum_of_denials_are_not_limited_like_repeated_calls()
     let (_sender, receiver) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
     let started_at = Instant::now();
-    let lookups = (0..1_000)
+    let lookups = (0..2_001)
         .map(|sequence| client.get_dated_settlement(Claim::Sequence { payer, sequence }, None));
     for result in join_all(lookups).await {
         let error = result.unwrap_err();
