@@ -19,7 +19,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 53 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 54 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 67 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 37 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
@@ -717,6 +717,7 @@ See [the lease](../freshness-lease.md).
 - [A peer could make a node read large result records for free](bug-uncharged-record-reads.md)
 - [An idle connection made a node hold 20 MiB, outside `api_buffer_mib`](bug-unread-frames-memory.md)
 - [One member's unread responses closed other members' busy streams](bug-unread-responses-close-other-members.md)
+- [A validator with a slow disk fetches bursts beyond the limit of its queue](bug-fetch-bursts-exceed-disk-queue.md)
 
 ## A timeout, a rate or a protocol rule did not cover slow or Byzantine peers
 

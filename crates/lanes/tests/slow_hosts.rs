@@ -87,3 +87,31 @@ fn owner_that_pauses_its_reading_takes_no_peer_for_silent() {
     let fetched_bytes = nodes.map(|node| node.machine.get_traffic().get_bytes(Cause::Fetched));
     assert_eq!(fetched_bytes.sum::<u64>(), 0);
 }
+
+/// A known issue: the limit on the disk's queue does not count the requests in flight.
+#[test]
+#[should_panic(expected = "bytes were fetched in one second")]
+fn validator_with_a_fast_link_fetches_no_more_than_the_queue_of_its_slow_disk_admits() {
+    // The queue's 32 MiB, one second of the disk, and one range of 4 MB.
+    const MAX_BURST_BYTES: u64 = 40_000_000;
+    let mut load = Load::with_link(5, 1_250e6, 0, |_, _| 1);
+    (load.owners[1..].iter_mut()).for_each(|owner| owner.bytes_per_second = 0.5e6);
+    load.run_for_ms(2_000);
+    load.cluster.links.isolated_nodes.insert(LAGGARD);
+    load.run_for_ms(80_000);
+    load.cluster.links.isolated_nodes.clear();
+    let disk = SlowDisk::new(2.5e6, Duration::from_millis(20));
+    load.cluster.slow_disks.insert(LAGGARD, disk);
+    let mut previous_bytes = 0;
+    for _ in 0..60 {
+        load.run_for_ms(1_000);
+        let traffic = load.cluster.nodes[LAGGARD].machine.get_traffic();
+        let burst_bytes = traffic.get_bytes(Cause::Fetched) - previous_bytes;
+        assert!(
+            burst_bytes <= MAX_BURST_BYTES,
+            "{burst_bytes} bytes were fetched in one second"
+        );
+        previous_bytes += burst_bytes;
+    }
+    assert!(previous_bytes > 0, "the laggard fetched nothing");
+}
