@@ -61,34 +61,43 @@ fn create_payload<'a>(details: &'a PaymentDetails, document: &'a str) -> Payload
     }
 }
 
+/// Returns a transaction whose envelope has `stream`, unless that is too large.
+fn seal_transaction(stream: &[u8]) -> Option<Transaction> {
+    let ((genesis, keyring), header) = (&*KEYS, create_details(0));
+    let encryptor = keyring
+        .create_encryptor(genesis, [ValidatorIndex(0); 2])
+        .unwrap();
+    let payload = create_payload(&header, "");
+    let sealed = encryptor.seal_stream(parse_account("alice"), payload, stream.to_vec());
+    let body = *NETWORK.sign_payment("alice", 0, "bob", 1).get_body();
+    Transaction::sign_with_details(body, Some(&sealed), &[], &derive_key("alice")).ok()
+}
+
 fuzz_target!(
-    init: write_seeds(
-        [
-            (2, 100),
-            (MAX_ATTRIBUTE_COUNT, 200 << 10),
-            (80_000, 0),
-            (0, MAX_PLAINTEXT_BYTES - 100),
-            (0, 8 << 20),
-        ]
-        .map(|(attribute_count, document_bytes)| {
-            create_payload(&create_details(attribute_count), &"x".repeat(document_bytes))
-                .compress_fields()
-        })
-    ),
+    init: {
+        // A thread's first decryption allocates its decompressor, which no transaction keeps.
+        KEYS.1.try_decrypt(&seal_transaction(&[]).unwrap());
+        write_seeds(
+            [
+                (2, 100),
+                (MAX_ATTRIBUTE_COUNT, 200 << 10),
+                (80_000, 0),
+                (0, MAX_PLAINTEXT_BYTES - 100),
+                (0, 8 << 20),
+            ]
+            .map(|(attribute_count, document_bytes)| {
+                create_payload(&create_details(attribute_count), &"x".repeat(document_bytes))
+                    .compress_fields()
+            }),
+        )
+    },
     |stream: &[u8]| {
-        let ((genesis, keyring), header) = (&*KEYS, create_details(0));
-        let encryptor = keyring.create_encryptor(genesis, [ValidatorIndex(0); 2]).unwrap();
-        let payload = create_payload(&header, "");
-        let sealed = encryptor.seal_stream(parse_account("alice"), payload, stream.to_vec());
-        let body = *NETWORK.sign_payment("alice", 0, "bob", 1).get_body();
-        let Ok(transaction) =
-            Transaction::sign_with_details(body, Some(&sealed), &[], &derive_key("alice"))
-        else {
+        let Some(transaction) = seal_transaction(stream) else {
             return;
         };
         let initial_bytes = ALLOCATED_BYTES.load(Relaxed);
         PEAK_BYTES.store(initial_bytes, Relaxed);
-        keyring.try_decrypt(&transaction);
+        KEYS.1.try_decrypt(&transaction);
         let [peak_bytes, kept_bytes] = [&PEAK_BYTES, &ALLOCATED_BYTES]
             .map(|counter| counter.load(Relaxed).saturating_sub(initial_bytes));
         assert!(peak_bytes <= MAX_ALLOCATED_BYTES, "{peak_bytes} bytes");
