@@ -15,3 +15,17 @@ The other messages do not have the mistake, by a reading of the code. Only the c
 **Tests.** `a_status_request_with_a_moved_own_bic_selects_no_incoming_payment` and `a_status_request_with_a_moved_own_bic_selects_no_incoming_return` in `crates/payments/tests/rule/messages/selection.rs`.
 
 **Cost.** A bank that has had a BIC must also quote `CdtrAgt` to ask about a payment that it has received from that BIC.
+
+## The same with the receiver's agent
+
+**Found by** another model, in a test of that fix.
+
+**Symptom.** A pacs.028 about the bank's own payment, which had never arrived, quoted only a `CdtrAgt` that had since moved from the `InstdAgt` to the bank. It got `ACSC`, the status of an incoming payment with the same `TxId`. So did a request about a return that quoted only `DbtrAgt`. Release 0.6.0 answered `PDNG`.
+
+**Cause.** Any quoted agent counted as a proof of the direction, and the first fix made an exception only for a moved sender.
+
+**Fix.** One rule replaces the exceptions. A status request selects an incoming transaction only if `proves_own_side` shows that the bank is the receiver: the sender's ids were never the bank's, a receiver's id was only ever the bank's, or the debtor's member name shows it. The bank's own transaction no longer ends the search on a moved receiver alone either.
+
+**Tests.** `a_status_request_with_only_a_moved_creditor_agent_selects_no_incoming_payment` and `a_status_request_with_only_a_moved_debtor_agent_selects_no_incoming_return`, in the same file.
+
+**Limit.** The proof depends on the record of former owners. For a move before protocol version 3, that has only the ids of the genesis file.

@@ -9,7 +9,7 @@ use vatrena_types::{
     Transaction, ValidatorIndex,
 };
 
-use super::{Agent, Finding, StoredPayment};
+use super::{Agent, Finding, Side, StoredPayment};
 
 /// A [`Reference`] whose agents are resolved.
 #[derive(Debug)]
@@ -22,6 +22,10 @@ pub struct Inquiry {
     /// The members that have lost a quoted id of the owner's agent. Empty if the message names that bank otherwise.
     pub(super) former_owners: Vec<ValidatorIndex>,
     pub(super) namespace: IdNamespace,
+    /// Whether the quoted agents prove that this bank is the sender of the transaction.
+    pub(super) is_proven_outgoing: bool,
+    /// Whether they prove that it is the receiver. Both hold for a payment within the bank.
+    pub(super) is_proven_incoming: bool,
     /// The payer and the sequence of a payment without ids.
     pub(super) sequence: Option<(AccountId, u64)>,
     /// Never empty.
@@ -76,14 +80,14 @@ impl Inquiry {
         }
     }
 
-    /// Returns whether this is a status request that nothing tells from one about the bank's own transaction, which
-    /// may never have arrived. Two banks can have equal ids, UETRs, amounts, dates and `EndToEndId`s.
+    /// Returns whether this is a status request that may mean the bank's own transaction, which may never have
+    /// arrived. It selects no incoming one: two banks can have equal ids, UETRs, amounts, dates and `EndToEndId`s.
     pub(super) fn may_mean_own_transaction(&self) -> bool {
-        let agents = &self.reference.agents;
-        self.message_type == MessageType::StatusRequest
-            && agents.debtor.is_empty()
-            && agents.creditor.is_empty()
-            && self.reference.debtor_member.is_none()
+        self.message_type == MessageType::StatusRequest && !self.is_proven_incoming
+    }
+
+    pub(super) fn has_proven_direction(&self) -> bool {
+        self.is_proven_outgoing || self.is_proven_incoming
     }
 
     pub(super) fn has_uuid(&self) -> bool {
@@ -185,6 +189,12 @@ impl Agent<'_> {
                 Err(error) => (Vec::new(), Some(error.to_string())),
             };
         let mut former_owners = self.list_former_owners(message_type, &reference, namespace);
+        let (sender_side, receiver_side) = match is_sent_by_debtor(namespace) {
+            true => (Side::Debtor, Side::Creditor),
+            false => (Side::Creditor, Side::Debtor),
+        };
+        let is_proven_outgoing = self.proves_own_side(&reference, sender_side);
+        let is_proven_incoming = self.proves_own_side(&reference, receiver_side);
         let mut own_ids = reference.ids.clone();
         own_ids
             .uetr
@@ -202,6 +212,8 @@ impl Agent<'_> {
                 owners: owners.clone(),
                 former_owners: former_owners.clone(),
                 namespace,
+                is_proven_outgoing,
+                is_proven_incoming,
                 sequence: None,
                 ids: literal_ids,
                 reading: IdReading::Literal,
@@ -241,6 +253,8 @@ impl Agent<'_> {
             owners,
             former_owners,
             namespace,
+            is_proven_outgoing,
+            is_proven_incoming,
             sequence,
         })
     }
@@ -339,20 +353,20 @@ impl Agent<'_> {
         self.iter_all_owners(id).any(|owner| owner == self.member)
     }
 
-    /// Returns whether `inquiry` is a status request whose quoted sender has moved to or from this bank, and whose
-    /// quoted receiver does not show the direction. It may mean an own transaction that has never arrived.
-    pub(super) fn has_ambiguous_direction(self, inquiry: &Inquiry) -> bool {
-        let agents = &inquiry.reference.agents;
-        let (sender_ids, receiver_ids) = match is_sent_by_debtor(inquiry.namespace) {
-            true => (&agents.debtor, &agents.creditor),
-            false => (&agents.creditor, &agents.debtor),
+    /// Returns whether the agents in `OrgnlTxRef` prove that this bank is on `side` of the payment: that side has an
+    /// id that only this bank has had, the other side has only ids that it has never had, or the debtor's member name
+    /// shows it. `InstdAgt` proves nothing, since it is the other bank in either direction.
+    fn proves_own_side(self, reference: &Reference, side: Side) -> bool {
+        let agents = &reference.agents;
+        let side_ids = side.select_value(&agents.debtor, &agents.creditor);
+        let other_ids = side.select_value(&agents.creditor, &agents.debtor);
+        let is_only_own = |id| {
+            self.may_have_owned(id) && self.iter_all_owners(id).all(|owner| owner == self.member)
         };
-        let is_only_own = |id| self.iter_all_owners(id).all(|owner| owner == self.member);
-        inquiry.message_type == MessageType::StatusRequest
-            && !inquiry.former_owners.is_empty()
-            && inquiry.reference.debtor_member.is_none()
-            && sender_ids.iter().any(|id| self.may_have_owned(id))
-            && !receiver_ids.iter().any(is_only_own)
+        side_ids.iter().any(is_only_own)
+            || !other_ids.is_empty() && !other_ids.iter().any(|id| self.may_have_owned(id))
+            || (reference.debtor_member)
+                .is_some_and(|name| (name == self.get_name()) == (side == Side::Debtor))
     }
 
     /// Returns what the report on `inquiry` quotes of its payment, `transaction`.

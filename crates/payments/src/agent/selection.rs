@@ -6,7 +6,7 @@ use vatrena_types::{
 };
 
 use super::inquiry::get_owner;
-use super::{Agent, Inquiry, Mismatch};
+use super::{Agent, Inquiry, Mismatch, Side};
 use crate::status::find_void_reason;
 use crate::{Decision, Rejection, Status, Transfer};
 
@@ -119,26 +119,14 @@ impl Agent<'_> {
         F: Future<Output = Result<Finding<StoredPayment>, E>>,
     {
         let finding = self.select_among_owners(inquiry, look_up_claim).await?;
-        let is_direction_ambiguous = self.has_ambiguous_direction(inquiry);
-        let create_ambiguity = || {
-            Finding::Mismatch(Mismatch::create_unproven(
-                "the quoted agent has moved between this bank and another, so the request may mean the transaction \
-                 of either; quote both agents in OrgnlTxRef, or give DbtrAgt only its member name in FinInstnId/Nm",
-            ))
-        };
-        if is_direction_ambiguous
-            && matches!(&finding, Finding::Found(payment) if get_owner(&payment.receipt.transaction) != self.member)
-        {
-            return Ok(create_ambiguity());
-        }
         for &owner in &inquiry.former_owners {
             let is_selected = matches!(&finding, Finding::Found(payment)
                 if get_owner(&payment.receipt.transaction) == owner);
             if !is_selected
                 && (Box::pin(self.find_payment(inquiry, owner, look_up_claim)).await?).is_possible()
             {
-                if is_direction_ambiguous {
-                    return Ok(create_ambiguity());
+                if inquiry.may_mean_own_transaction() {
+                    return Ok(create_direction_mismatch());
                 }
                 return Ok(Finding::Mismatch(Mismatch::create_unproven(format_args!(
                     "the quoted agent has moved from {}, which also has a transaction with these ids; name the bank \
@@ -164,19 +152,21 @@ impl Agent<'_> {
             let finding = self.find_payment(inquiry, owner, look_up_claim).await?;
             let is_own_and_directed = owner == self.member
                 && inquiry.message_type == MessageType::StatusRequest
-                && (inquiry.has_uuid() || !inquiry.may_mean_own_transaction());
+                && (inquiry.has_uuid() || inquiry.has_proven_direction());
             // The claim of a sequence has no member, so only the accounts show the direction.
             let is_incoming = |transaction| match inquiry.sequence {
-                Some(_) => self.is_payee(transaction),
+                Some(_) => {
+                    self.is_payee(transaction)
+                        && !(inquiry.is_proven_outgoing
+                            && self.find_side_member(transaction, Side::Debtor)
+                                == Some(self.member))
+                }
                 None => owner != self.member,
             };
             let is_unselectable = inquiry.may_mean_own_transaction()
                 && matches!(&finding, Finding::Found(payment) if is_incoming(&payment.receipt.transaction));
             findings.push(match finding {
-                _ if is_unselectable => Finding::Mismatch(Mismatch::create_unproven(
-                    "this bank has received a transaction with these ids; to ask about that one, quote its agents \
-                     in OrgnlTxRef; to get the status of your own, resend it",
-                )),
+                _ if is_unselectable => return Ok(create_direction_mismatch()),
                 // A payment with the quoted agent, or an own one with the quoted UUID, ends the search. A `Void` has no agents.
                 Finding::Found(payment)
                     if (inquiry.quotes_owner() || is_own_and_directed)
@@ -344,6 +334,15 @@ impl Agent<'_> {
             self.get_name()
         ))
     }
+}
+
+/// Returns the finding for an incoming transaction that fits a status request whose direction is not proven.
+fn create_direction_mismatch() -> Finding<StoredPayment> {
+    Finding::Mismatch(Mismatch::create_unproven(
+        "this bank has received a transaction with these ids; to ask about that one, quote its agents \
+         in OrgnlTxRef, or give DbtrAgt only its member name in FinInstnId/Nm if their ids have moved; \
+         to get the status of your own, resend it",
+    ))
 }
 
 fn is_settled(finding: &Finding<StoredPayment>) -> bool {

@@ -185,6 +185,14 @@ fn a_status_request_with_a_moved_own_bic_selects_no_incoming_payment() {
     }
 }
 
+/// Returns a pacs.028 to the third bank about a return.
+fn format_return_status_request(quotation: &Fields) -> String {
+    quotation.format_status_request(BICS[2]).replace(
+            "<OrgnlTxId>",
+            "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>",
+        )
+}
+
 #[test]
 fn a_status_request_with_a_moved_own_bic_selects_no_incoming_return() {
     let mut banks = Banks::new();
@@ -204,15 +212,65 @@ fn a_status_request_with_a_moved_own_bic_selects_no_incoming_return() {
             creditor_agent: MOVED_BIC.into(),
             ..Fields::create_quotation("R1")
         };
-        let xml = quotation.format_status_request(BICS[2]).replace(
-            "<OrgnlTxId>",
-            "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>",
-        );
-        banks.post_message(0, &xml)
+        banks.post_message(0, &format_return_status_request(&quotation))
     };
     // The first bank has had this BIC, so it may mean a return of its own that has not arrived.
     assert_eq!(request_status(&mut banks, ""), "PDNG NARR");
     assert_eq!(request_status(&mut banks, BICS[0]), "ACSC");
+}
+
+#[test]
+fn a_status_request_with_only_a_moved_creditor_agent_selects_no_incoming_payment() {
+    // The first bank gets the BIC before the incoming payment, or loses it afterwards.
+    for creditors in [[2, 0], [0, 2]] {
+        for has_arrived in [false, true] {
+            let mut banks = Banks::new();
+            let create_payment = |debtor_agent: &str| Fields {
+                debtor_agent: debtor_agent.into(),
+                creditor_agent: MOVED_BIC.into(),
+                ..Fields::create_payment("T1")
+            };
+            for creditor in creditors {
+                banks.move_bic(creditor);
+                let debtor = 2 - creditor;
+                if has_arrived || debtor != 0 {
+                    let xml = create_payment(BICS[debtor]).format_transfer();
+                    assert_eq!(banks.post_message(debtor, &xml), "ACSC");
+                }
+            }
+            for (debtor_agent, is_settled) in [("", false), (BICS[0], has_arrived), (BICS[2], true)]
+            {
+                let xml = create_payment(debtor_agent).format_status_request(BICS[2]);
+                let status = banks.post_message(0, &xml);
+                assert!(
+                    status.starts_with(if is_settled { "ACSC" } else { "PDNG" }),
+                    "{status} for creditors={creditors:?}, has_arrived={has_arrived}, debtor_agent={debtor_agent}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_status_request_with_only_a_moved_debtor_agent_selects_no_incoming_return() {
+    let mut banks = Banks::new();
+    banks.move_bic(2);
+    banks.move_bic(0);
+    let payment = create_moved_payment(2);
+    assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
+    assert_eq!(
+        banks.post_message(2, &payment.format_return("R1", "")),
+        "ACSC"
+    );
+    for (creditor_agent, expected_status) in [("", "PDNG NARR"), (BICS[2], "ACSC")] {
+        let quotation = Fields {
+            debtor_agent: MOVED_BIC.into(),
+            creditor_agent: creditor_agent.into(),
+            ..Fields::create_quotation("R1")
+        };
+        let xml = format_return_status_request(&quotation);
+        assert_eq!(banks.post_message(0, &xml), expected_status, "{xml}");
+    }
 }
 
 #[test]
