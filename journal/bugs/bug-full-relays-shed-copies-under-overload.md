@@ -4,8 +4,8 @@
 
 **Symptom.** At 1.2 times the link rate, goodput fell to 68% of that rate in single seconds. The overload test held in 38 of 64 seeds, so unrelated changes of timing made it fail.
 
-**Cause.** An owner assumed that relays have capacity for what exceeds its budget. They shed those copies, and the fetches stalled the lanes and caused duplicates. The assumed initial rate also kept the admission windows too large for seconds.
+**Cause.** An owner assumes that relays have capacity for what exceeds its budget. They shed those copies, and the fetches stall the lanes and cause duplicates. The assumed initial rate also kept the admission windows too large for seconds.
 
-**Fix.** While most uplinks are full, an owner uses only relays with spare capacity, and its batches wait for its own uplink. The first measurements replace the assumed rate. See [the decision](../saturated-uplinks.md).
+**Open.** The first measurements now replace the assumed rate, which narrows it. Commit 2c9b3b40 also made batches wait at their owner while most uplinks were full. That was [reverted](../saturated-uplinks.md#why-b-was-reverted), since it about quadrupled the commit p99 below the links' capacity.
 
-**Test.** `load_beyond_the_links_keeps_goodput_and_is_over_within_seconds` in `crates/simulator/tests/traffic.rs` now runs 16 seeds. Five of them missed its bounds without the fix.
+**Test.** `load_beyond_the_links_keeps_goodput_in_every_seed` in `crates/simulator/tests/traffic.rs` runs 16 seeds, and is an expected failure.

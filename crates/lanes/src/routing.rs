@@ -15,7 +15,6 @@ use crate::{
     budget::{MAX_PUSH_SHARE, MAX_QUEUE_TIME, MIN_BUDGET_SHARE, get_budget_rate},
     contributions::Standing,
     relay_record::RelayRecord,
-    saturation::{get_relay_capacity, is_saturated},
 };
 
 /// An owner whose median round trip exceeds its shortest by this much sends through its nearest
@@ -75,8 +74,6 @@ pub(crate) struct Router {
     idle_at: Duration,
     /// The same for each relay and the copies that it was given.
     relay_idle_times: Vec<Duration>,
-    /// While uplinks are full, its fraction carries the relays' capacity over to the next batch.
-    relayed_copy_credit: f64,
     pub record: RelayRecord,
 }
 
@@ -88,7 +85,6 @@ impl Router {
             own_rate: RateMeter::default(),
             idle_at: Duration::ZERO,
             relay_idle_times: vec![Duration::ZERO; validator_count],
-            relayed_copy_credit: 0.0,
             record: RelayRecord::new(validator_count),
         }
     }
@@ -98,11 +94,6 @@ impl Router {
         self.relay_idle_times
             .resize(validator_count, Duration::ZERO);
         self.record.set_validator_count(validator_count);
-    }
-
-    /// Returns whether the copies sent so far exceed the lane's share of the paced rate.
-    pub fn is_share_used(&self, now: Duration) -> bool {
-        self.idle_at > now
     }
 
     /// Returns the routes of a new batch, in sending order.
@@ -158,22 +149,6 @@ impl Router {
                 .map(|target| (target, Vec::new()))
                 .collect();
             [self.assign_targets(&relays, &relayed), direct_routes].concat()
-        } else if is_saturated(&targets, rates) {
-            // Copies beyond the lane's share have used spare capacity, so they leave no debt.
-            self.idle_at = self.idle_at.min(now);
-            let get_capacity = |relay: &Target| {
-                get_relay_capacity(relay, draw.get_reliability(relay, &targets), rates)
-            };
-            let mut candidates = targets.clone();
-            candidates.retain(|relay| get_capacity(relay) > 0.0);
-            self.relayed_copy_credit =
-                self.relayed_copy_credit.fract() + candidates.iter().map(get_capacity).sum::<f64>();
-            let relayed_count = (self.relayed_copy_credit as usize).min(targets.len() - copy_count);
-            let copy_count = targets.len() - relayed_count;
-            let relay_count = candidates.len().min(relayed_count).min(copy_count);
-            let relays = draw.take_group(&mut candidates, (true, relay_count, relayed_count));
-            targets.retain(|target| relays.iter().all(|relay| relay.peer != target.peer));
-            self.arrange_routes(targets, &relays, &[], copy_count)
         } else {
             let [relays, other_relays] = draw.take_relays(&mut targets, copy_count);
             self.arrange_routes(targets, &relays, &other_relays, copy_count)
