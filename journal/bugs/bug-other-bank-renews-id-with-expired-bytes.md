@@ -20,3 +20,17 @@ f + 1 such answers would report a sending that has renewed nothing, and the id c
 **Test.** `test_the_payees_member_cannot_renew_an_id_with_an_expired_transaction` in `clients/python/tests/test_answers.py`. Its first version ran with anonymous access, and remains as the expected failure `test_the_payees_member_cannot_renew_an_id_under_anonymous_access`.
 
 **Cost.** A system that relays another member's expired bytes of an earlier date gets a refusal instead of their status. A lookup still gives it.
+
+## The fix refused an issuer's own resending
+
+**Found by** a model, in a reading of that fix. No release has the bug.
+
+**Symptom.** An expired `Issue` or `Redeem` of an earlier date was refused and did not renew its ids, unless the index of the credential's member equaled that of the currency.
+
+**Cause.** The check took the header's `member` for a member's index. For an issuer's ids, it is the index of the currency.
+
+**Fix.** The check skips the issuers' namespace, since an issuer has no member and submits with any member's credential. It still does not read the used ids. Any other signer of that namespace gets `wrong_member`.
+
+**Test.** `expired_resending_of_an_issuer_renews_its_ids_under_any_credential` in `crates/api/src/submission/screening.rs`.
+
+**Open.** The bank of the credited or debited account has those bytes too, so it can renew the issuer's id, by a reading of the code. A validator cannot distinguish its credential from the issuer's.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use vatrena_ledger::{AccountState, Ledger, UsedIds};
 use vatrena_proto::{Refusal, RefusalCause};
 use vatrena_runtime::get_unix_time_ms;
-use vatrena_types::{DEFAULT_MAX_ACCOUNTS, Operation, Outcome, Role, Transaction};
+use vatrena_types::{DEFAULT_MAX_ACCOUNTS, IdNamespace, Operation, Outcome, Role, Transaction};
 
 use crate::{
     access::{
@@ -289,6 +289,8 @@ fn forecast_outcome(
     // So this must not depend on `used_ids`, or the refusal would reveal whether those are used.
     if rules.may_renew_after_expiry(transaction, now_ms)
         && let Some(header) = transaction.get_payment_header()
+        // An issuer submits with any member's credential, and its `header.member` is a currency index.
+        && header.namespace != IdNamespace::Issuer
         && (ticket.session.principal.get_charged_member())
             .is_some_and(|member| member != header.member)
     {
@@ -368,7 +370,9 @@ fn is_likely_to_settle(ledger: &Ledger, payer: &AccountState, transaction: &Tran
 mod tests {
     use std::sync::Arc;
 
+    use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
     use vatrena_ledger::{IdClaim, MAX_REVOKED_CREDENTIALS};
+    use vatrena_proto::{Credential, Grant};
     use vatrena_types::{
         Day, Height, PaymentDetails, PaymentId, ProtocolVersion, Uetr, ValidatorIndex,
         VersionedAction,
@@ -419,6 +423,57 @@ mod tests {
             let forecast = forecast_outcome(&ledger, &ticket, &payment, 2, &used_ids);
             assert_eq!(forecast, expected);
         }
+    }
+
+    #[test]
+    fn expired_resending_of_an_issuer_renews_its_ids_under_any_credential() {
+        let mut network = TestNetwork::with_payment_ids(2, Some(3));
+        let mut ledger = Ledger::create_genesis(&network.genesis, None).unwrap();
+        if !ledger.get_rules().has_version_3() {
+            let activation = VersionedAction::SetProtocolVersion {
+                version: ProtocolVersion::VERSION_3,
+                min_ready_count: 2,
+            };
+            network.apply_change(vec![activation.into()], Height(1), 1);
+            ledger.set_network(&network.genesis);
+        }
+        let (date, now_ms) = (Day(100), Day(101).get_start_ms() + 1);
+        let operation = Operation::Issue {
+            account: parse_account("alice"),
+            amount: 1,
+        };
+        let mut body = *network
+            .sign_operation("issuer-eur", 0, operation)
+            .get_body();
+        body.expires_at_ms = date.get_start_ms() + 1;
+        let details = PaymentDetails {
+            reference: Some("funding-1".parse().unwrap()),
+            business_date: Some(date),
+            namespace: IdNamespace::Issuer,
+            ..PaymentDetails::default()
+        };
+        let key = derive_key("issuer-eur");
+        let issuance = Transaction::sign_with_details(body, Some(&details), &[], &key).unwrap();
+        let mut used_ids = UsedIds::default();
+        let claim = IdClaim {
+            date,
+            is_legacy: false,
+        };
+        used_ids.add_claim(issuance.get_id_digests()[0], claim);
+        let principals = Principals::new(network.genesis.into());
+        let forecasts = ["member-0", "member-1"].map(|member| {
+            let grant = Grant::create_unrestricted(body.chain_id, parse_account(member));
+            let text = Credential::issue_pem(grant, &[derive_key(member)]);
+            let certificate = CertificateDer::from_pem_slice(text.as_bytes()).unwrap();
+            let principal = principals.authenticate_certificate(&certificate).unwrap();
+            let session = Session::new(0, principal, Arc::default(), Arc::default());
+            let ticket = Ticket::new(session.into(), 0, 1);
+            forecast_outcome(&ledger, &ticket, &issuance, now_ms, &used_ids)
+        });
+        let payer = Role::Issuer {
+            currency: get_euro(),
+        };
+        assert_eq!(forecasts, [Forecast::Renewal { payer }; 2]);
     }
 
     #[test]
