@@ -51,3 +51,17 @@ These no longer reach their fault:
 | `archive-supplementary-groups` | The same | None: no command writes to an archive, and a node writes its store as its own user |
 | `results-directory-empty` | Its preloaded library no longer sees the node's `mkdir` | `results_that_every_node_has_lost_are_certified_again_by_new_keys`, `each_part_of_the_log_is_fetched_again_before_and_after_a_change` |
 | `execution-stops-for-index-rebuild` | In 40,000 new ids, no search met the damaged pages; the reason was not investigated | `execution_uses_certified_outcomes_after_its_own_search_has_found_damage` |
+
+## Before 0.7.0
+
+[replaced-cases-of-0.6.0.patch](replaced-cases-of-0.6.0.patch) adapts the set-up of five scripts for the bugs of 0.6.0. A model that had not written it read it, and found that no assertion changes.
+
+| Script | Adaptation |
+|---|---|
+| `audit-disagrees-on-legacy-uuid` | The genesis file that it converts has version 6 |
+| `recovery-uses-disk-or-store` | It runs `store confirm-disk`, since a start waits for the store |
+| `follower-log-with-a-store-cannot-be-recovered` | It also copies the store, as the manual says |
+| `payload-expansion-blocks-inbox` | The Python client's limit and padding are off, as in another bank's program |
+| `replaying-witness-signs-empty-feed` | It deletes the increments, so that there is a replay. That can still end too early for the script |
+
+`evicted-feed-runs-block-followers` fails in its set-up, since the runs that it needs are merged. Its test is `a_node_with_a_local_feed_index_serves_what_its_witnesses_have_evicted`.
