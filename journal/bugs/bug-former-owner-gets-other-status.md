@@ -29,3 +29,7 @@ The other messages do not have the mistake, by a reading of the code. Only the c
 **Tests.** `a_status_request_with_only_a_moved_creditor_agent_selects_no_incoming_payment` and `a_status_request_with_only_a_moved_debtor_agent_selects_no_incoming_return`, in the same file.
 
 **Limit.** The proof depends on the record of former owners. For a move before protocol version 3, that has only the ids of the genesis file.
+
+## A head office's BIC, and a member name
+
+A model's test of that rule found two more false statuses. Where two banks list branches of one BIC, a pacs.028 about an unsent payment that quoted the head office as `DbtrAgt` got an incoming payment's `ACSC`: `iter_all_owners` omitted the present owners of branches, although `compare_agent` accepts the head office for them. It now matches in both directions, as for former owners. A pacs.028 about an incoming return that gave `DbtrAgt` only the bank's member name got the `RJCT` of the bank's own return with that id: `check_void_owner` ignored the name. It now fails if the request proves only the incoming direction. The tests are `a_status_request_with_the_head_office_of_an_own_branch_selects_no_incoming_payment` and `a_status_request_about_an_incoming_return_selects_no_own_void`.

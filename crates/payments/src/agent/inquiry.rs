@@ -341,11 +341,14 @@ impl Agent<'_> {
         former_owners
     }
 
-    /// Iterates over the present owner of `id` and the members that may have had it.
+    /// Iterates over the present owners of `id`, its head office or its branches, and the members that may have had one.
     fn iter_all_owners(self, id: &RoutingId) -> impl Iterator<Item = ValidatorIndex> {
-        let former_owners = (self.former_ids.iter_owners(id))
-            .filter_map(move |name| self.genesis.find_member(&name));
-        self.find_agent(id).into_iter().chain(former_owners)
+        let present_owners = self.directory.members.iter().filter(move |profile| {
+            (profile.routing_ids.iter()).any(|own| own.covers_agent(id) || id.covers_agent(own))
+        });
+        (present_owners.map(|profile| profile.name))
+            .chain(self.former_ids.iter_owners(id))
+            .filter_map(move |name| self.genesis.find_member(&name))
     }
 
     /// Returns whether this bank has `id`, or may have had it.

@@ -192,6 +192,7 @@ impl Agent<'_> {
         };
         let is_own = match inquiry.quotes_owner() {
             true if inquiry.message_type == MessageType::Recall => true,
+            _ if inquiry.is_proven_incoming && !inquiry.is_proven_outgoing => false,
             true => {
                 let (sender_ids, name) = match is_sent_by_debtor(inquiry.namespace) {
                     true => (&agents.debtor, inquiry.reference.debtor_member),

@@ -274,6 +274,48 @@ fn a_status_request_with_only_a_moved_debtor_agent_selects_no_incoming_return() 
 }
 
 #[test]
+fn a_status_request_with_the_head_office_of_an_own_branch_selects_no_incoming_payment() {
+    let mut banks = Banks::new();
+    for (bank, bic) in [(0, "GENODEF1A01"), (2, "GENODEF1B02")] {
+        (banks.directory.members[bank].routing_ids).push(bic.parse().unwrap());
+    }
+    let payment = Fields {
+        debtor_agent: "GENODEF1B02".into(),
+        creditor_agent: BICS[0].into(),
+        ..Fields::create_payment("T1")
+    };
+    assert_eq!(banks.post_message(2, &payment.format_transfer()), "ACSC");
+    for (debtor_agent, expected_status) in [("GENODEF1", "PDNG NARR"), ("GENODEF1B02", "ACSC")] {
+        let quotation = Fields {
+            debtor_agent: debtor_agent.into(),
+            ..Fields::create_quotation("T1")
+        };
+        let xml = quotation.format_status_request("GENODEF1B02");
+        assert_eq!(banks.post_message(0, &xml), expected_status, "{xml}");
+    }
+}
+
+#[test]
+fn a_status_request_about_an_incoming_return_selects_no_own_void() {
+    let payment = Fields::create_payment("T1");
+    let mut banks = settle_payment(&payment);
+    let invalid_return = payment.format_return("R1", "").replace(">1.00<", ">1.001<");
+    assert_eq!(banks.post_message(1, &invalid_return), "RJCT AM12");
+    let quotation = Fields {
+        debtor_agent: BICS[1].into(),
+        ..Fields::create_quotation("R1")
+    };
+    // The second bank is the debtor agent of the returned payment, so it is the receiver of this return.
+    let xml = format_return_status_request(&quotation)
+        .replace(&format_agent("InstdAgt", BICS[2]), "")
+        .replace(
+            &format_agent("DbtrAgt", BICS[1]),
+            "<DbtrAgt><FinInstnId><Nm>member-1</Nm></FinInstnId></DbtrAgt>",
+        );
+    assert_eq!(banks.post_message(1, &xml), "PDNG NARR");
+}
+
+#[test]
 fn a_resent_follow_up_keeps_its_status_after_either_bic_has_left_the_directory() {
     let payment = Fields::create_payment("T1");
     let recall = |id| payment.format_recall(id, [BICS[0], BICS[1]]);
