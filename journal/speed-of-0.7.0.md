@@ -155,3 +155,8 @@ The second `main` lacks five validators' results, and five runs of 0.6.0 lack mo
 - **A hop takes 14 to 22 ms instead of 4.** With five in a commit, the floor on these hosts is a p99 of 200 to 240.
 - **The rest of a validator is about 1.9 cores** in many small items, of which no function has 3%. The benchmark's link shaping is 0.04 of them.
 - **Feeds at 150,000 payments a second** did not keep up on saturated hosts, and have not run on others since their fixes.
+
+## The reproductions of 0.6.0's bugs
+
+At `8d75d1ac`, with ten at a time, 110 of 114 passed, and so did the rolling upgrade from 0.6.0. Two fail in [their set-up](replaced-cases.md#before-070). `approval-decoding-stalls-execution` left 2 of 75 payments unsettled, and then passed twice alone.
+`small-committee-waits-for-catch-up` failed, also alone: its worst second had a commit p50 of 3,523 and 2,654, against a limit of 2,500. It had 2,376 at `bd8199bb`, and 2,245 before the speed work, when it also failed in three of five runs.

@@ -23,3 +23,6 @@ A limit on the snapshot's age would not do, since a move, a payment and its answ
 
 Each account proof waits for a head proof and a certified checkpoint. The former owners were read after the directory; now they are read again only if the directory has changed.
 An answer that carried the digest of its directory would need no read, but that changes the transaction's format.
+
+**A regression, still open.** Another model found that the read shares the client's limit of 4,096 with the lookups of status requests. With 18 concurrent pacs.028 of 1,000 requests and one of four validators paused, 10, 32 and 27 of 70 instant payments got `AB05`, against none in three runs before the fix.
+Without those requests none did. The fix stays, since the old bug settled the wrong payment. A separate limit for reads of the directory is untried, and no test shows the regression.
