@@ -170,5 +170,6 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [The benchmark and its history checker](benchmark.md)
 - [Running on 64 hosts](many-hosts.md), and [version 0.6.0 on them](hosts-at-0.6.0.md)
 - [Faults and overload on separate hosts, before 0.7.0](hosts-at-0.7.0.md)
+- [Faults on 64 hosts, at the release of 0.7.0](hosts-at-the-release.md)
 - [The speed of 0.7.0 on separate hosts](speed-of-0.7.0.md)
 - [Earlier figures](earlier-figures.md)
