@@ -14,6 +14,6 @@ Each holder now applies the owner's margin too, and sends `DiskShareExhausted` w
 
 **Remains.** The last payments of a turn can wait for the next. A holder of version 0.6.0 sends no report, and a Byzantine one may hide that it will not attest.
 
-**Tests.** `owner_refuses_payments_before_the_holders_stop_its_lane` in `crates/cli/tests/monitoring/disk_shares.rs` failed without the fix; `owner_refuses_payments_while_its_lane_still_has_room` in `crates/lanes/src/disk_share.rs` checks the margin. `owner_refuses_payments_before_fuller_holders_stop_its_lane` in `crates/lanes/tests/attacks.rs` failed without the reports. It replaces an expected failure that had no messages.
+**Tests.** `owner_refuses_payments_before_the_holders_stop_its_lane` in `crates/cli/tests/monitoring/disk_shares.rs` failed without the fix; `owner_refuses_payments_while_its_lane_still_has_room` in `crates/lanes/src/disk_share.rs` checks the margin. `owner_refuses_payments_before_fuller_holders_stop_its_lane` in `crates/lanes/tests/attacks.rs` failed without the reports. So does `restarted_owner_refuses_payments_while_its_lane_still_has_room`, which restarts the owner after each number of batches.
 
 **Cost.** An honest lane takes 55% of the usable space at once, instead of 60%.

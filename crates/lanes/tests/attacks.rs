@@ -259,11 +259,19 @@ fn a_restart_does_not_give_the_reserve_to_one_lane() {
     assert_disk_reserve(200 << 20, 13);
 }
 
-/// Lane 0 appends batches of 1 MiB until its owner, whose own disk is unlimited, refuses payments. The disks of
-/// `full_holders` have 20 MiB. Returns the number of batches, at most 30.
-fn count_accepted_batches(full_holders: std::ops::Range<usize>) -> u64 {
+/// Lane 0 appends batches of 1 MiB until its owner refuses payments. The disks of `full_holders` have 20 MiB, and
+/// the others are unlimited. The owner restarts at `restart_batch_count`. Returns the number of batches, at most 30.
+fn count_accepted_batches(
+    full_holders: std::ops::Range<usize>,
+    restart_batch_count: Option<u64>,
+) -> u64 {
     let (mut cluster, mut tip) = (Cluster::new(3), None);
     for batch_count in 0..30_u64 {
+        if restart_batch_count == Some(batch_count) {
+            cluster.run_for_ms(300);
+            assert_eq!(cluster.nodes[0].assembled_height, batch_count);
+            cluster.restart_node(0);
+        }
         for holder in full_holders.clone() {
             let space = vatrena_lanes::DiskSpace {
                 local_log_bytes: Some(batch_count << 20),
@@ -291,13 +299,24 @@ fn count_accepted_batches(full_holders: std::ops::Range<usize>) -> u64 {
     30
 }
 
-/// An owner counts less than its holders after its restart, or if its disk is emptier.
 #[test]
 fn owner_refuses_payments_before_fuller_holders_stop_its_lane() {
-    let batch_count = count_accepted_batches(1..3);
+    let batch_count = count_accepted_batches(1..3, None);
     assert!((10..=12).contains(&batch_count), "{batch_count} batches");
     // So a Byzantine minority cannot make it refuse.
-    assert_eq!(count_accepted_batches(1..2), 30);
+    assert_eq!(count_accepted_batches(1..2, None), 30);
+}
+
+/// All disks are equal, but an owner counts only the usage since its start.
+#[test]
+fn restarted_owner_refuses_payments_while_its_lane_still_has_room() {
+    let expected_count = count_accepted_batches(0..3, None);
+    for restart_batch_count in 1..=expected_count {
+        assert_eq!(
+            count_accepted_batches(0..3, Some(restart_batch_count)),
+            expected_count
+        );
+    }
 }
 
 #[test]

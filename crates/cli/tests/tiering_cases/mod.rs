@@ -5,7 +5,7 @@ mod mock_s3;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use vatrena_node::operator::FindingCode;
 use vatrena_node::store::StoreConfig;
@@ -108,19 +108,23 @@ fn the_disk_budget_bounds_the_data_directory_while_the_store_is_down() {
 
     // These payments take 8 MB.
     cluster.send_payments(1_000);
+    let deadline = Instant::now() + Duration::from_secs(45);
     let height = (cluster.wait_for_report("validator-1", "its height", |_| true))
         .finalized
         .height;
     cluster.wait_for_report(FIRST, "the blocks of the payments", |report| {
         report.finalized.height >= height
     });
-    // Later blocks give a node that ignores its budget the time to fetch the batches.
+    // Later blocks and timers must not end the pause. A busy host cannot fail this upper bound.
     (0..3).for_each(|_| cluster.send_payments(1));
-    let growth_mib = measure_tree_bytes(&data_directory).saturating_sub(initial_bytes) >> 20;
-    assert!(
-        growth_mib <= MAX_GROWTH_MIB,
-        "data/ exceeds disk_budget_mib by {growth_mib} MiB, expected at most {MAX_GROWTH_MIB}"
-    );
+    wait_until("the node has had time to fetch the batches", || {
+        let growth_mib = measure_tree_bytes(&data_directory).saturating_sub(initial_bytes) >> 20;
+        assert!(
+            growth_mib <= MAX_GROWTH_MIB,
+            "data/ exceeds disk_budget_mib by {growth_mib} MiB, expected at most {MAX_GROWTH_MIB}"
+        );
+        Instant::now() > deadline
+    });
 
     // The node continues without a restart, although the filler leaves it no space.
     fs::rename(unmounted, mounted).unwrap();

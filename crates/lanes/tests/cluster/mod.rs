@@ -109,20 +109,24 @@ impl Cluster {
         cluster
     }
 
-    fn create_node(&self, index: usize) -> Node {
+    fn create_machine(&self, index: usize, recovered: Recovered<usize>) -> Lanes<usize> {
         let size = self.network.committee.get_size();
         let config = Config {
             signer: Some(self.network.signers[index].clone()),
             sources: (0..size).map(|peer| peer != index).collect(),
             link_bytes_per_second: self.link_bytes_per_second,
         };
+        Lanes::new(config, self.network.committee.clone(), recovered)
+    }
+
+    fn create_node(&self, index: usize) -> Node {
         let recovered = Recovered {
             assembled_height: Height(0),
-            lane_heights: vec![0; size],
+            lane_heights: vec![0; self.network.committee.get_size()],
             pending: Vec::new(),
         };
         Node {
-            machine: Lanes::new(config, self.network.committee.clone(), recovered),
+            machine: self.create_machine(index, recovered),
             disk: Vec::new(),
             ordered: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -152,6 +156,20 @@ impl Cluster {
             index,
             (0..self.nodes.len()).filter(move |&peer| peer != index),
         );
+    }
+
+    /// Restarts a validator that has assembled every batch on its disk.
+    pub fn restart_node(&mut self, index: usize) {
+        let (node, size) = (&self.nodes[index], self.nodes.len());
+        let mut lane_heights = vec![0; size];
+        (node.ordered.keys()).for_each(|&(lane, height)| lane_heights[lane] = height);
+        let recovered = Recovered {
+            assembled_height: node.assembled_height,
+            lane_heights,
+            pending: Vec::new(),
+        };
+        self.nodes[index].machine = self.create_machine(index, recovered);
+        self.connect_node(index, (0..size).filter(move |&peer| peer != index));
     }
 
     pub fn deliver_input(&mut self, index: usize, input: Input<usize>) {

@@ -84,13 +84,14 @@ async fn a_node_with_a_local_feed_index_serves_what_its_witnesses_have_evicted()
         cluster.wait_for_validator(index).await;
     }
 
-    let client = create_single_node_client(&cluster, Duration::from_secs(30));
+    // A busy host can fail a read. A page that needs more than this timeout fails all of them.
+    let client = create_single_node_client(&cluster, Duration::from_secs(3));
     let start = FeedCursor::from_height(Height(first_height));
     let mut reader = open_feed(&client, select_account("bob"), start);
     let mut entries = Vec::new();
     while entries.is_empty() {
-        let page = (reader.read_page().await)
-            .expect("no page is certified over the evicted runs of the witnesses");
+        let description = "a page is certified over the evicted runs of the witnesses";
+        let page = wait_for_value(description, async || reader.read_page().await.ok()).await;
         entries.extend_from_slice(&page.entries);
     }
     assert_eq!(
