@@ -318,6 +318,7 @@ impl Driver {
             stalls: host.links.own_stalls.statistics.clone(),
             last_blame: host.last_blame.clone(),
             startup_wait: host.startup_wait,
+            finalized_height: Height(host.context.status.finalized_height.get()),
             boundary_age_ms: (host.boundary_finalized_at)
                 .map(|time| time.elapsed().as_millis() as u64),
             finality: host.finality.clone(),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use vatrena_consensus::Event;
-use vatrena_types::ValidatorIndex;
+use vatrena_types::{Height, ValidatorIndex};
 
 use crate::latency::LatencyStatistics;
 
@@ -156,6 +156,9 @@ pub struct ControlReport {
     pub updated_at_ms: u64,
     pub phase: Phase,
     pub startup_wait: Option<StartupWait>,
+    /// The finalized height at the time of this report; 0 until this process has finalized a block.
+    #[serde(default)]
+    pub finalized_height: Height,
     /// The time since the block that ends this epoch was finalized.
     #[serde(default)]
     pub boundary_age_ms: Option<u64>,

@@ -328,9 +328,10 @@ impl StatusCollector {
         // The gauge stays 0 until a block is finalized in this run.
         report.has_finalized = report.finalized.height > 0;
         report.finalized.height = context.get_finalized_height();
-        report.is_entering_epoch = report.finalized.height < epoch.get_first_proposed_height()
-            && report.epoch_age_ms
-                <= parameters.startup_timeout_ms + report.get_progress_timeout_ms();
+        report.detect_epoch_entry(
+            epoch.get_first_proposed_height(),
+            parameters.startup_timeout_ms,
+        );
 
         let mut bulk_links = status.bulk_links.lock().clone();
         bulk_links.resize_with(membership.peers.len(), BulkLinkStatus::default);

@@ -50,6 +50,9 @@ pub struct StatusReport {
     /// Whether the validators have yet to finalize a block in this epoch, and their start-up is not overdue.
     #[serde(default)]
     pub is_entering_epoch: bool,
+    /// Whether that held at the time of `control`, which can predate the epoch's first block.
+    #[serde(skip)]
+    pub was_entering_epoch: bool,
     pub unix_time_ms: u64,
     pub uptime_ms: u64,
     /// The time since this process has started or entered its epoch.
@@ -207,6 +210,16 @@ impl StatusReport {
 
     pub fn get_leader_name(&self) -> Option<&str> {
         Some(&self.members.get(usize::from(self.leader?))?.name)
+    }
+
+    /// Sets `is_entering_epoch` and `was_entering_epoch`, for an epoch whose first proposed block has `first_height`.
+    pub(super) fn detect_epoch_entry(&mut self, first_height: Height, startup_timeout_ms: u64) {
+        let is_in_time = self.epoch_age_ms <= startup_timeout_ms + self.get_progress_timeout_ms();
+        self.is_entering_epoch = is_in_time && self.finalized.height < first_height;
+        self.was_entering_epoch = is_in_time
+            && (self.control.as_ref()).is_some_and(|control| {
+                (Height(1)..first_height).contains(&control.finalized_height)
+            });
     }
 
     /// Returns whether a peer may still be connecting. A change closes the connections of the validators that it affects.

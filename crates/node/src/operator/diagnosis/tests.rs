@@ -1,6 +1,6 @@
 //! Attribution at sizes and in combinations that `crates/cli/tests/monitoring` cannot afford.
 
-use vatrena_types::ValidatorIndex;
+use vatrena_types::{Height, ValidatorIndex};
 
 use super::*;
 use crate::{
@@ -346,6 +346,23 @@ fn abstention_at_the_start_of_an_epoch_is_no_fault() {
             .filter(|member| member.state.is_faulty())
             .count();
         assert_eq!(faulty_count, if is_entering_epoch { 0 } else { 5 });
+    }
+}
+
+#[test]
+fn links_from_before_the_first_block_of_an_epoch_show_no_fault() {
+    for (control_height, epoch_age_ms, expected_count) in
+        [(11, 100, 0), (12, 100, 3), (0, 100, 3), (11, 60_000, 3)]
+    {
+        let mut report = create_report(5);
+        (report.finalized.height, report.epoch_age_ms) = (Height(12), epoch_age_ms);
+        let control = report.control.as_mut().unwrap();
+        control.finalized_height = Height(control_height);
+        (control.links[2..].iter_mut()).for_each(|link| link.is_live = false);
+        report.detect_epoch_entry(Height(12), 6_000);
+        assert!(!report.is_entering_epoch);
+        diagnose_status(&mut report);
+        assert_eq!(report.tolerance.unwrap().untimely_count, expected_count);
     }
 }
 

@@ -57,7 +57,7 @@ impl Diagnosis<'_> {
     fn check_presence(&mut self) {
         let (max_silence_ms, has_stalled) =
             (2 * self.report.delta_ms, self.report.own_stall_ms > 0);
-        let is_entering_epoch = self.report.is_entering_epoch;
+        let is_entering_epoch = self.report.is_entering_epoch || self.report.was_entering_epoch;
         let is_reconnecting = self.report.is_reconnecting();
         let has_startup_wait =
             (self.report.control.as_ref()).is_some_and(|control| control.startup_wait.is_some());
