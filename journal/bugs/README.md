@@ -21,9 +21,9 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 54 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 67 |
-| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 37 |
+| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 38 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
-| [Other and unknown causes](#other-and-unknown-causes) | 16 |
+| [Other and unknown causes](#other-and-unknown-causes) | 17 |
 
 ## Payment identity was inferred by the client
 
@@ -799,6 +799,7 @@ See [the lease](../freshness-lease.md).
 - [The finality time was 0 while the log was dated ahead](bug-finality-time-zero-while-dated-ahead.md)
 - [A node's first status said that its API refuses nothing](bug-first-status-reports-no-refusal.md)
 - [A follower without a block named a leader](bug-follower-names-leader-of-view-zero.md)
+- [A change could still raise a fork alarm for 250 ms](bug-fork-alarm-after-first-block-of-epoch.md)
 - [Every change raised a fork alarm](bug-fork-alarm-at-change.md)
 - [The gateway's `/ready` failed common probes](bug-gateway-readiness-probe-forms.md)
 - [A gateway stayed ready for 10 s after it had lost its only key](bug-gateway-without-any-key-stays-ready.md)
@@ -881,3 +882,4 @@ See [the lease](../freshness-lease.md).
 - [The simulator restarted hosts later than its fault model allows](bug-simulator-restarts-hosts-late.md)
 - [A statement listed each cancellation twice](bug-statement-lists-cancellation-twice.md)
 - [A test's `pay-file` process once died from a signal](bug-test-client-dies-from-a-signal.md)
+- [Two tests took the listener of a state transfer for the API](bug-tests-connect-to-offer-listener.md)

@@ -576,11 +576,8 @@ async fn a_revocation_ends_open_streams_on_every_node_and_survives_a_lost_disk()
 
     cluster.nodes.pop().unwrap().stop_threads().unwrap();
     cluster.start_next_node(false);
-    let endpoint = cluster.create_endpoint(VALIDATOR_COUNT as u16 - 1, Some(&revoked));
-    let mut rpc_client = wait_for_value("the node opens its API", async || {
-        endpoint.connect().await.ok()
-    })
-    .await;
+    let index = VALIDATOR_COUNT as u16 - 1;
+    let mut rpc_client = cluster.connect_after_transfer(index, &revoked).await;
     wait_for_value("the node has caught up", async || {
         let status = rpc_client
             .get_account(request_account("alice"))

@@ -231,6 +231,21 @@ impl Cluster {
             .unwrap()
     }
 
+    /// Connects to the validator at `index` as soon as its API is open, although it may still be behind.
+    /// Until its state transfer ends, another listener has the port, and closes its connections at that end.
+    pub async fn connect_after_transfer(&self, index: u16, credential: &Credential) -> RpcClient {
+        let status = self.nodes[usize::from(index)].get_status();
+        let endpoint = self.create_endpoint(index, Some(credential));
+        wait_for_value("the node opens its API", async || {
+            let is_transferring = status.transfer.lock().is_some();
+            match is_transferring {
+                true => None,
+                false => endpoint.connect().await.ok(),
+            }
+        })
+        .await
+    }
+
     /// Like [`Self::connect_with`], with a new credential of `member-0` that has every scope.
     pub async fn connect_directly(&self, index: u16) -> RpcClient {
         self.connect_with(index, &self.issue_credential("member-0", &Scope::ALL))

@@ -4,7 +4,7 @@ use tonic::{Code, Status};
 use vatrena_client::{
     LogContent, Scope,
     proto::{
-        GetAccountRequest, GetHeadRequest, GetSettlementRequest, ReadLogRequest,
+        GetAccountRequest, GetHeadRequest, GetSettlementRequest, GetStatusRequest, ReadLogRequest,
         get_account_response, get_settlement_response,
     },
     transport::RpcClient,
@@ -61,11 +61,8 @@ async fn a_node_that_replays_refuses_until_its_answers_are_current() {
             .await;
         assert_eq!(cluster.get_balance("bob").await, sequence as i64);
         cluster.start_next_node(keeps_data);
-        let endpoint = cluster.create_endpoint(VALIDATOR_COUNT as u16 - 1, Some(&credential));
-        let mut rpc_client = wait_for_value("the node opens its API", async || {
-            endpoint.connect().await.ok()
-        })
-        .await;
+        let index = VALIDATOR_COUNT as u16 - 1;
+        let mut rpc_client = cluster.connect_after_transfer(index, &credential).await;
         let assert_retryable =
             |status: &Status| assert_eq!(status.code(), Code::Unavailable, "{status}");
         let (balance, result) = wait_for_value("the node answers", async || {
@@ -84,6 +81,34 @@ async fn a_node_that_replays_refuses_until_its_answers_are_current() {
         .await;
         assert_eq!(balance, sequence as i64, "{result:?}");
     }
+}
+
+#[tokio::test]
+async fn a_client_that_a_node_refuses_during_its_state_transfer_reconnects_after_it() {
+    let mut cluster = Cluster::start().await;
+    let credential = cluster.issue_credential("member-0", &Scope::ALL);
+    cluster.stop_nodes();
+    // Without a peer, the transfer cannot end.
+    cluster.start_next_node(false);
+    wait_for_value("the node reports its transfer", async || {
+        let error = cluster.client.get_status(0).await.unwrap_err();
+        error.to_string().contains("transferring").then_some(())
+    })
+    .await;
+    let endpoint = cluster.create_endpoint(0, Some(&credential));
+    let status = wait_for_value("the node refuses a read", async || {
+        let mut rpc_client = endpoint.connect().await.ok()?;
+        let status = read_balance(&mut rpc_client, "bob").await.unwrap_err();
+        status.message().contains("transferring").then_some(status)
+    })
+    .await;
+    assert_eq!(status.code(), Code::Unavailable, "{status}");
+
+    (1..VALIDATOR_COUNT).for_each(|_| cluster.start_next_node(true));
+    let mut rpc_client = cluster.connect_after_transfer(0, &credential).await;
+    cluster.wait_for_validator(0).await;
+    // The connection is that of the API, so it has outlasted the transfer.
+    rpc_client.get_status(GetStatusRequest {}).await.unwrap();
 }
 
 #[tokio::test]
