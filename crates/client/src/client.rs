@@ -65,7 +65,7 @@ struct ClientState {
     preferred_validator: NodeIndex,
     high_water_mark: Arc<AtomicU64>,
     /// The latest timestamp of a verified head, account or absence.
-    latest_timestamp_ms: AtomicU64,
+    latest_timestamp_ms: Arc<AtomicU64>,
     /// A client of `group.committee_group`, with the same high-water mark.
     committee_client: Option<Client>,
     routing: Mutex<Routing>,
@@ -85,6 +85,24 @@ impl Client {
             group,
             options,
             AtomicU64::new(options.high_water_mark).into(),
+            Arc::default(),
+        )
+    }
+
+    /// Returns a client with the same high-water mark and verified time, whose reads have their own limits and
+    /// connections. So a few urgent reads do not wait behind the others of the group.
+    pub fn clone_with_read_queue(&self) -> Self {
+        let options = ClientOptions {
+            preferred_validator: Some(self.0.preferred_validator),
+            timeout: self.0.timeout,
+            high_water_mark: self.get_high_water_mark(),
+            max_answer_age: self.0.max_answer_age,
+        };
+        Self::with_high_water_mark(
+            self.0.group.clone_with_read_queue(),
+            options,
+            self.0.high_water_mark.clone(),
+            self.0.latest_timestamp_ms.clone(),
         )
     }
 
@@ -92,13 +110,19 @@ impl Client {
         group: ClientGroup,
         options: ClientOptions,
         high_water_mark: Arc<AtomicU64>,
+        latest_timestamp_ms: Arc<AtomicU64>,
     ) -> Self {
         let committee_client = group.committee_group.as_deref().map(|group| {
             let options = ClientOptions {
                 preferred_validator: None,
                 ..options
             };
-            Self::with_high_water_mark(group.clone(), options, high_water_mark.clone())
+            Self::with_high_water_mark(
+                group.clone(),
+                options,
+                high_water_mark.clone(),
+                Arc::default(),
+            )
         });
         let validators = group.iter_nodes();
         let preferred_validator = options
@@ -114,7 +138,7 @@ impl Client {
             timeout: options.timeout.min(MAX_TIMEOUT),
             preferred_validator,
             high_water_mark,
-            latest_timestamp_ms: AtomicU64::new(0),
+            latest_timestamp_ms,
             committee_client,
             routing: Mutex::new(Routing {
                 route: Route::new(preferred_validator),

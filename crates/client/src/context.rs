@@ -24,8 +24,7 @@ use vatrena_types::{
 
 use crate::{
     Credential, NodeError, NodeIndex, account_members::MemberCache, backlog::Backlog,
-    certificates::CertificateCache, current_height::HeightRounds, demotions::Demotions,
-    epochs::KnownEpoch, read_limiter::ReadLimiter, transport::Endpoint,
+    certificates::CertificateCache, demotions::Demotions, epochs::KnownEpoch, transport::Endpoint,
 };
 
 pub(crate) struct GroupContext {
@@ -59,8 +58,6 @@ pub(crate) struct GroupContext {
     pub backlog: Backlog,
     /// The latest failure that sent a submission to the backlog, for those that wait behind it.
     pub backlog_cause: Mutex<Option<(NodeIndex, NodeError)>>,
-    pub read_limiter: ReadLimiter,
-    pub height_rounds: HeightRounds,
     pub counters: Counters,
 }
 
@@ -100,8 +97,6 @@ impl GroupContext {
             demotions: Demotions::new(),
             backlog: Backlog::default(),
             backlog_cause: Mutex::default(),
-            read_limiter: ReadLimiter::new(),
-            height_rounds: HeightRounds::default(),
             counters: Counters::default(),
             has_only_checked_ids: genesis.has_only_checked_ids(),
             directory_holder: genesis.validators[0].name,

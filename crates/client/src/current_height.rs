@@ -72,7 +72,7 @@ impl HeightRounds {
             // In a task of its own, the round survives the cancellation of the read that starts it.
             let owner = client.clone();
             let task = tokio::spawn(async move {
-                let rounds = &owner.get_group().context.height_rounds;
+                let rounds = &owner.get_group().read_queue.height_rounds;
                 if let Some(start_at) = start_at.filter(|&start_at| start_at > Instant::now()) {
                     sleep_until(start_at).await;
                 }
@@ -103,7 +103,7 @@ impl Client {
 
     /// Like [`Self::get_head_height`], but concurrent calls of the group share their proofs.
     pub(crate) async fn find_current_height(&self, deadline: Instant) -> Result<u64, ReadError> {
-        let rounds = &self.get_group().context.height_rounds;
+        let rounds = &self.get_group().read_queue.height_rounds;
         let mut last_error = self.create_timeout_error();
         loop {
             let round = rounds.join_round(self, deadline);

@@ -13,7 +13,8 @@ use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorInde
 
 use crate::{
     Client, ClientOptions, Credential, Grant, NodeIndex, Scope, ValidatorHealth,
-    connection::Connection, context::GroupContext, epochs::KnownEpoch,
+    connection::Connection, context::GroupContext, current_height::HeightRounds,
+    epochs::KnownEpoch, read_limiter::ReadLimiter,
 };
 
 /// A failed shared connection is not replaced until it is this old, which bounds the rate of
@@ -28,11 +29,28 @@ type ConnectionSlot = Mutex<Option<Arc<Connection>>>;
 pub struct ClientGroup {
     pub(crate) context: Arc<GroupContext>,
     shared_connections: Arc<[ConnectionSlot]>,
-    /// All reads of the group share these, so that they share packets and no receipt waits behind them.
-    read_connections: Arc<[ConnectionSlot]>,
+    pub(crate) read_queue: Arc<ReadQueue>,
     /// Set if the group's nodes are not the committee. The fault limit says nothing about them, so
     /// only this group is believed without a proof.
     pub(crate) committee_group: Option<Box<ClientGroup>>,
+}
+
+/// The resources for which the reads of a group wait.
+pub(crate) struct ReadQueue {
+    pub limiter: ReadLimiter,
+    pub height_rounds: HeightRounds,
+    /// All reads share these, so that they share packets and no receipt waits behind them.
+    connections: Box<[ConnectionSlot]>,
+}
+
+impl ReadQueue {
+    fn new() -> Self {
+        Self {
+            limiter: ReadLimiter::new(),
+            height_rounds: HeightRounds::default(),
+            connections: (0..MAX_VALIDATORS).map(|_| Mutex::new(None)).collect(),
+        }
+    }
 }
 
 /// What the clients of a group have done beyond one copy per transaction.
@@ -116,8 +134,18 @@ impl ClientGroup {
         Self {
             context: Arc::new(context),
             shared_connections: (0..MAX_VALIDATORS).map(|_| Mutex::new(None)).collect(),
-            read_connections: (0..MAX_VALIDATORS).map(|_| Mutex::new(None)).collect(),
+            read_queue: Arc::new(ReadQueue::new()),
             committee_group: None,
+        }
+    }
+
+    /// Returns a clone whose reads do not wait behind those of `self`.
+    pub(crate) fn clone_with_read_queue(&self) -> Self {
+        Self {
+            read_queue: Arc::new(ReadQueue::new()),
+            committee_group: (self.committee_group.as_ref())
+                .map(|group| Box::new(group.clone_with_read_queue())),
+            ..self.clone()
         }
     }
 
@@ -258,7 +286,7 @@ impl ClientGroup {
         validator_index: NodeIndex,
         now: Instant,
     ) -> Arc<Connection> {
-        self.open_slot(&self.read_connections, validator_index, now)
+        self.open_slot(&self.read_queue.connections, validator_index, now)
     }
 
     fn open_slot(

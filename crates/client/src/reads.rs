@@ -287,7 +287,7 @@ impl Client {
         ask_validator: impl Fn(NodeIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let (group, started_at) = (self.get_group(), Instant::now());
-        let limiter = &group.context.read_limiter;
+        let limiter = &group.read_queue.limiter;
         let mut last_error = (self.get_preferred_validator(), NodeError::NoAnswer);
         let create_error = |(validator_index, last_error)| ReadError {
             timeout: self.get_timeout(),

@@ -135,7 +135,7 @@ impl Gateway {
     }
 
     async fn read_snapshot(&self, read_at: Instant) -> Result<AccountSnapshot> {
-        let client = &self.bank.client;
+        let client = &self.snapshot_client;
         let genesis = self.get_genesis();
         let name = genesis.validators[self.member].name;
         let names = genesis
@@ -197,7 +197,7 @@ impl Gateway {
             .validators
             .get(usize::from(FormerRoutingIds::HOLDER))
         {
-            let proof = self.bank.client.get_account(holder.name).await?;
+            let proof = self.snapshot_client.get_account(holder.name).await?;
             let status = &proof.context("a member has no account")?.account.status;
             let stored = (status.get_member_record()).and_then(|record| record.directory.clone());
             former_ids.0 = stored.unwrap_or_default();

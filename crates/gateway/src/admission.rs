@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_payment_file::{MAX_MESSAGE_TRANSACTIONS, MessageType};
 use vatrena_types::{FeedCursor, Height, MAX_TRANSACTION_BYTES};
@@ -28,6 +28,8 @@ const FEED_LAG_DIVISOR: u32 = 10;
 /// The instant payments that are admitted meanwhile. A node or another bank can delay the feed, and must not stop them.
 const LAGGING_INSTANT_LIMIT: RateLimit =
     RateLimit::per_second(500, MAX_MESSAGE_TRANSACTIONS as u64);
+/// The longest wait for the memory of an original. It exceeds the timeouts of the lookup and the submission of a holder.
+const ORIGINAL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Admission {
     /// The bytes of the bodies that are not parsed yet.
@@ -122,12 +124,19 @@ impl Admission {
         }
     }
 
-    /// Waits until an original of the largest size fits. A refusal would meet every resending of a message whose
-    /// originals exceed the whole share.
-    pub async fn reserve_original(&self) -> OriginalPermit<'_> {
+    /// Waits until an original of the largest size fits, for up to [`ORIGINAL_TIMEOUT`]. An immediate refusal would
+    /// meet every resending of a message whose originals exceed the whole share.
+    pub async fn reserve_original(&self) -> Result<OriginalPermit<'_>, HttpError> {
         let size_bytes = (TEXT_COPY_COUNT * MAX_TRANSACTION_BYTES) as u32;
-        let permit = self.originals.acquire_many(size_bytes).await;
-        OriginalPermit(permit.expect("the semaphore is never closed"))
+        let permit = timeout(ORIGINAL_TIMEOUT, self.originals.acquire_many(size_bytes)).await;
+        let permit = permit.map_err(|_| {
+            HttpError::create_overloaded(format_args!(
+                "the originals in progress have filled their share of buffer_mib for {ORIGINAL_TIMEOUT:?}"
+            ))
+        })?;
+        Ok(OriginalPermit(
+            permit.expect("the semaphore is never closed"),
+        ))
     }
 
     /// Returns `None` if the payment must be left to time out.
@@ -167,8 +176,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn originals_in_progress_are_bounded_by_their_sizes() {
+    #[tokio::test(start_paused = true)]
+    async fn originals_in_progress_are_bounded_by_their_sizes_and_their_wait_by_a_timeout() {
         let admission = Admission::new(&GatewayConfig {
             buffer_mib: 128,
             ..GatewayConfig::default()
@@ -176,11 +185,13 @@ mod tests {
         // The share is 16 MiB, and the last reservation needs 256 KiB of it.
         for (size_bytes, expected_count) in [(MAX_TRANSACTION_BYTES, 64), (1 << 10, 4_033)] {
             let permits = Vec::from_iter(std::iter::from_fn(|| {
-                let mut permit = admission.reserve_original().now_or_never()?;
+                let mut permit = admission.reserve_original().now_or_never()?.ok()?;
                 permit.shrink_to_size(size_bytes);
                 Some(permit)
             }));
             assert_eq!(permits.len(), expected_count);
+            let result = timeout(2 * ORIGINAL_TIMEOUT, admission.reserve_original()).await;
+            assert!(matches!(result, Ok(Err(error)) if error.is_transient()));
         }
     }
 

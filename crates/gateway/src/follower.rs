@@ -42,9 +42,8 @@ impl Gateway {
         self.recent_messages.start_at(*cursor);
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_PAGES);
         let writer = tokio::spawn(self.clone().cache_pages(receiver));
-        let mut reader = self
-            .bank
-            .client
+        // The deliveries of instant payments must not wait behind the lookups of status requests.
+        let mut reader = (self.bank.client.clone_with_read_queue())
             .read_feed(FeedSubject::Member(self.member), cursor)
             .without_signature_checks()
             .with_expansion_limit();

@@ -55,6 +55,8 @@ struct Gateway {
     sender: Sender,
     accounts: watch::Sender<Option<Arc<accounts::AccountSnapshot>>>,
     last_read: accounts::LastRead,
+    /// Answers to instant payments wait for its reads, so those must not queue behind the lookups of status requests.
+    snapshot_client: Client,
     admission: admission::Admission,
     recent_messages: recent_messages::RecentMessages,
     open_payments: open_payments::OpenPayments,
@@ -109,6 +111,7 @@ pub async fn run_gateway(
         sender: Sender::new(bank.client.clone()).with_time_zone(bank.time_zone.clone()),
         accounts: watch::Sender::default(),
         last_read: accounts::LastRead::default(),
+        snapshot_client: bank.client.clone_with_read_queue(),
         admission: admission::Admission::new(&config),
         recent_messages: recent_messages::RecentMessages::default(),
         open_payments: open_payments::OpenPayments::default(),

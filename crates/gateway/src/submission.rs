@@ -387,7 +387,7 @@ impl Submission<'_> {
         inquiry: &Inquiry,
         fields: &FollowUpFields,
     ) -> Result<TransferStatus, HttpError> {
-        let mut permit = self.gateway.admission.reserve_original().await;
+        let mut permit = self.gateway.admission.reserve_original().await?;
         let original = self
             .select_payment(inquiry)
             .await?

@@ -8,7 +8,7 @@ use rand::{
     rngs::SmallRng,
     seq::{IndexedRandom, SliceRandom},
 };
-use tokio::time::Instant;
+use tokio::{task::unconstrained, time::Instant};
 use tonic::Code;
 use vatrena_client::{Client, ClientGroup, ClientOptions, Credential, Grant, NodeError};
 use vatrena_types::{
@@ -103,6 +103,32 @@ async fn the_calls_for_a_quorum_of_denials_are_not_limited_like_repeated_calls()
         assert!(error.is_outside_scope(), "{error}");
     }
     assert_eq!(started_at.elapsed(), Duration::ZERO);
+}
+
+/// While the clock is paused, no lookup ends, so they hold every permit and every stream of the group's reads.
+#[tokio::test]
+async fn a_client_with_its_own_read_queue_does_not_wait_behind_the_lookups_of_its_group() {
+    const LOOKUP_COUNT: u64 = 5_000;
+    let mock = MockNetwork::start(3, &[Behavior::DenyLookups; 3]).await;
+    mock.append_payments(2);
+    let (client, payer) = (mock.create_client(), parse_account(ACCOUNT_NAME));
+    let urgent_client = client.clone_with_read_queue();
+    // A paused clock does not advance while a blocking task runs.
+    tokio::time::pause();
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
+    let started_at = Instant::now();
+    let mut lookups = join_all((0..LOOKUP_COUNT).map(|sequence| {
+        unconstrained(client.get_dated_settlement(Claim::Sequence { payer, sequence }, None))
+    }));
+    tokio::select! {
+        biased;
+        _ = unconstrained(&mut lookups) => panic!("the lookups have ended before the read"),
+        proof = urgent_client.get_account(payer) => assert!(proof.unwrap().is_some()),
+    }
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
+    assert_eq!(client.get_high_water_mark(), 2);
+    assert_ne!(client.get_verified_time_ms(), 0);
 }
 
 #[tokio::test]
