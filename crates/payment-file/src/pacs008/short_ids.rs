@@ -113,12 +113,20 @@ impl TransferIds {
         let (body, no_details) = (transaction.get_body(), PaymentDetails::default());
         let has_sequence =
             !transaction.has_ids() && matches!(body.operation, Operation::Pay { .. });
-        Self::from_claims(
-            transaction.get_details().unwrap_or(&no_details),
-            has_sequence.then_some((body.payer, body.sequence)),
-            transaction.is_version_6(),
-            true,
-        )
+        let convert_claims = |allows_literal| {
+            Self::from_claims(
+                transaction.get_details().unwrap_or(&no_details),
+                has_sequence.then_some((body.payer, body.sequence)),
+                transaction.is_version_6(),
+                allows_literal,
+            )
+        };
+        // An answer reads a short form only as the longer id, so a literal one would name another payment.
+        // An instant payment without another id is not delivered, and only its sender gets its status.
+        let answerable_ids = transaction
+            .is_instant_payment()
+            .then(|| convert_claims(false));
+        (answerable_ids.filter(Self::has_lookup_id)).unwrap_or_else(|| convert_claims(true))
     }
 
     /// Returns the ids of a payment that claims those in `details`, or else the `sequence` of a payer. Only with

@@ -1,6 +1,6 @@
 //! A bank's own id may have the text of a short form.
 
-use vatrena_payments::Payment;
+use vatrena_payments::{Payment, PaymentKind};
 
 use super::banks::{Banks, create_plain_payment};
 use super::xml::*;
@@ -65,6 +65,29 @@ fn an_id_that_is_also_a_short_form_selects_a_payment_only_by_its_other_fields() 
             "ACSC"
         );
         assert_eq!(banks.get_last_transfer().payee.as_str(), payer);
+    }
+}
+
+#[test]
+fn an_instant_payment_is_not_delivered_under_the_short_form_of_another_id() {
+    for id in [
+        format!("row{DIGITS}"),
+        format!("uu:{DIGITS}"),
+        "seq:1:alice".to_owned(),
+    ] {
+        let (mut banks, mut payment) = (Banks::new(), create_plain_payment("member-0.EUR", &id));
+        payment.kind = PaymentKind::Instant {
+            accepted_at_ms: None,
+        };
+        payment.details.uetr = UETR.parse().ok();
+        banks.submit_payment(&payment);
+        let delivered = Fields::from_transfer(&banks.read_last_message(1));
+        assert_eq!((&*delivered.transaction_id, &*delivered.uetr), ("", UETR));
+        // The status of a reserved payment has no reason.
+        assert_eq!(
+            banks.post_message(1, &delivered.format_acceptance()),
+            "PDNG"
+        );
     }
 }
 
