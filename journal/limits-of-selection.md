@@ -10,7 +10,8 @@ the same ledger, and need different answers. So any function of those two is wro
 | A return that quotes a BIC and no `InstdAgt` | The payment of the BIC's present bank | An equal one of its former bank, with the same id | Every return without an `InstdAgt` | None any more; see [below](#a-moved-bic) |
 | `pay --sequence` on a machine without the first attempt's state | The payment that has settled | An equal one, for which a copy of the state drew the same sequence | Every retry on another machine | `copies_of_a_state_never_draw_the_same_sequence` |
 
-A full quotation, or an id of the payment's own, avoids each of them.
+A full quotation, or an id of the payment's own, avoids each of them. An [exhaustive search](bugs/bug-status-request-fits-several-senders.md) later narrowed the second to requests that quote neither agent.
+Those, and the first case, stay open: the manual's example of 0.6.0 is such a request, and its input and the readable ledger are the same in both histories.
 
 ## A moved BIC
 

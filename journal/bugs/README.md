@@ -224,6 +224,8 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [Two payments with a `seq:` id could not be selected](bug-short-form-of-sequence-hides-payment.md)
 - [The gateway rejected a payment by an outdated directory](bug-stale-directory-rejects-valid-payment.md)
 - [A paused gateway applied an answer to the payment of a BIC's former owner](bug-stale-gateway-answers-moved-bic.md)
+- [A status request that fit several senders got the status of one of them](bug-status-request-fits-several-senders.md)
+- [An answer got the status of an earlier payment whose short form was its `TxId`](bug-instant-payment-delivered-under-short-form.md)
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
 - [A new statement leaves the pages of an earlier one beside it](bug-statement-keeps-page-of-earlier-run.md)
 - [A status request by UETR got the status of an incoming payment](bug-status-request-by-uetr-selects-incoming-payment.md)

@@ -2,6 +2,8 @@
 
 **Found by** a model that wrote none of the code, in a test of [the former owners of an id](bug-moved-bic-selects-unsigned-payment.md).
 
+[One rule](bug-status-request-fits-several-senders.md) has since replaced the fixes below.
+
 **Symptom.** A bank's payment to a second bank was rejected. Its `DbtrAgt` moved to the second bank, which paid the first with the same `TxId` and date. The first bank's pacs.028 about its own payment, with the second as `InstdAgt`, got `ACSC`.
 
 **Cause.** The gateway took the direction of the payment from today's directory. Since the `DbtrAgt` was no longer the bank's own, it took `InstdAgt` for the debtor's bank, and skipped the former owners. But the `InstdAgt` of a pacs.028 is the other bank in either direction.

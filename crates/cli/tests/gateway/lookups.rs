@@ -76,9 +76,26 @@ async fn a_return_with_a_moved_bic_pays_nobody_if_both_owners_have_used_its_id()
     assert_eq!(creditor.post_message(&named).await, "ACSC");
 }
 
-/// The answer arrives while the gateway is stopped, so its snapshot predates the move.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_answer_at_a_paused_gateway_settles_no_payment_of_the_former_owner_of_a_bic() {
+    answer_at_paused_gateway(None).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_answer_at_a_paused_gateway_settles_no_payment_of_a_former_owner_with_its_uetr() {
+    answer_at_paused_gateway(Some("8a562c67-ca16-48ba-b074-65581be6f011")).await;
+}
+
+/// The answer arrives while the gateway is stopped, so its snapshot predates the move. Both payments have `uetr`.
+async fn answer_at_paused_gateway(uetr: Option<&str>) {
+    let add_uetr = |xml: String, prefix: &str| match uetr {
+        Some(uetr) => {
+            let end_tag = format!("</{prefix}TxId>");
+            let element = format!("<{prefix}UETR>{uetr}</{prefix}UETR>");
+            xml.replace(&end_tag, &format!("{end_tag}{element}"))
+        }
+        None => xml,
+    };
     const MOVED_BIC: &str = "NEWBANK0";
     let devnet = start_devnet();
     let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
@@ -90,9 +107,13 @@ async fn an_answer_at_a_paused_gateway_settles_no_payment_of_the_former_owner_of
         assign_bic(&devnet, MOVED_BIC, index);
         let debtor = Hub::open_connection(&devnet, index).await;
         let payment = format_payment("T1", amount, true).replace(BIC_A, MOVED_BIC);
+        let payment = add_uetr(payment, "");
         let client = debtor.client.clone();
         tokio::spawn(async move { client.post_message(payment).await });
-        let request = format_status_request("T1").replace(BIC_A, MOVED_BIC);
+        let request = format_status_request("T1").replace(
+            &format!("<BICFI>{BIC_A}</BICFI>"),
+            &format!("<Nm>member-{index}</Nm>"),
+        );
         let reservation = tokio::time::timeout(Duration::from_secs(30), async {
             while debtor.post_message(&request).await != "PDNG" {
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -109,7 +130,7 @@ async fn an_answer_at_a_paused_gateway_settles_no_payment_of_the_former_owner_of
     let pid = pid.trim().parse().unwrap();
     send_signal(pid, Signal::STOP);
     reserve_payment(2, "80.00").await;
-    let answer = format_answer("T1", MOVED_BIC, None);
+    let answer = add_uetr(format_answer("T1", MOVED_BIC, None), "Orgnl");
     let (status, ()) = tokio::join!(creditor.post_message(&answer), async {
         tokio::time::sleep(Duration::from_millis(200)).await;
         send_signal(pid, Signal::CONT);

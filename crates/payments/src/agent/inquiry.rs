@@ -9,7 +9,8 @@ use vatrena_types::{
     Transaction, ValidatorIndex,
 };
 
-use super::{Agent, Finding, Side, StoredPayment};
+use super::routes::Routes;
+use super::{Agent, Finding, StoredPayment};
 
 /// A [`Reference`] whose agents are resolved.
 #[derive(Debug)]
@@ -19,13 +20,12 @@ pub struct Inquiry {
     /// The members that may own the ids, the likeliest first. Empty only with `agent_error`. Today's directory only
     /// proposes them: an agent may have moved since the payment.
     pub(super) owners: Vec<ValidatorIndex>,
-    /// The members that have lost a quoted id of the owner's agent. Empty if the message names that bank otherwise.
+    /// The members that have lost a quoted id of the debtor's agent, for a message about a delivered payment. Empty if
+    /// it names that bank otherwise.
     pub(super) former_owners: Vec<ValidatorIndex>,
     pub(super) namespace: IdNamespace,
-    /// Whether the quoted agents prove that this bank is the sender of the transaction.
-    pub(super) is_proven_outgoing: bool,
-    /// Whether they prove that it is the receiver. Both hold for a payment within the bank.
-    pub(super) is_proven_incoming: bool,
+    /// The banks between which the transaction can have been sent.
+    pub(super) routes: Routes,
     /// The payer and the sequence of a payment without ids.
     pub(super) sequence: Option<(AccountId, u64)>,
     /// Never empty.
@@ -80,14 +80,15 @@ impl Inquiry {
         }
     }
 
-    /// Returns whether this is a status request that may mean the bank's own transaction, which may never have
-    /// arrived. It selects no incoming one: two banks can have equal ids, UETRs, amounts, dates and `EndToEndId`s.
-    pub(super) fn may_mean_own_transaction(&self) -> bool {
-        self.message_type == MessageType::StatusRequest && !self.is_proven_incoming
+    /// Returns whether the message may select a transaction of `owner`. A status request may not if it can also mean
+    /// another bank's: that one can be equal in every other field, and be absent or unreadable.
+    pub(super) fn may_select_owner(&self, owner: ValidatorIndex) -> bool {
+        self.message_type != MessageType::StatusRequest || !self.routes.has_other_sender(owner)
     }
 
-    pub(super) fn has_proven_direction(&self) -> bool {
-        self.is_proven_outgoing || self.is_proven_incoming
+    /// Returns whether this is a status request that can mean a transaction from this bank to another one.
+    pub(super) fn may_mean_onward_payment(&self) -> bool {
+        self.message_type == MessageType::StatusRequest && self.routes.may_be_outgoing
     }
 
     pub(super) fn has_uuid(&self) -> bool {
@@ -95,9 +96,9 @@ impl Inquiry {
     }
 
     /// Returns whether only a routing id tells the payment from another bank's, so that a change of the directory
-    /// can change its meaning.
+    /// can change its meaning. A UETR does not, since two banks can use the same one.
     pub fn depends_on_directory(&self) -> bool {
-        !self.has_uuid() && self.sequence.is_none() && self.reference.debtor_member.is_none()
+        self.sequence.is_none() && self.reference.debtor_member.is_none()
     }
 
     /// Returns the key under which an instant payment with these ids awaits its answer, if only one can.
@@ -183,18 +184,13 @@ impl Agent<'_> {
             (IdNamespace::Payment, Err(error)) => (None, Some(error.to_string())),
             _ => (None, None),
         };
+        let routes = self.find_routes(&reference, namespace);
         let (mut owners, mut agent_error) =
-            match self.list_owners(message_type, &reference, namespace) {
+            match self.list_owners(message_type, &reference, namespace, &routes) {
                 Ok(owners) => (owners, None),
                 Err(error) => (Vec::new(), Some(error.to_string())),
             };
-        let mut former_owners = self.list_former_owners(message_type, &reference, namespace);
-        let (sender_side, receiver_side) = match is_sent_by_debtor(namespace) {
-            true => (Side::Debtor, Side::Creditor),
-            false => (Side::Creditor, Side::Debtor),
-        };
-        let is_proven_outgoing = self.proves_own_side(&reference, sender_side);
-        let is_proven_incoming = self.proves_own_side(&reference, receiver_side);
+        let mut former_owners = self.list_former_owners(message_type, &reference);
         let mut own_ids = reference.ids.clone();
         own_ids
             .uetr
@@ -212,8 +208,7 @@ impl Agent<'_> {
                 owners: owners.clone(),
                 former_owners: former_owners.clone(),
                 namespace,
-                is_proven_outgoing,
-                is_proven_incoming,
+                routes,
                 sequence: None,
                 ids: literal_ids,
                 reading: IdReading::Literal,
@@ -253,8 +248,7 @@ impl Agent<'_> {
             owners,
             former_owners,
             namespace,
-            is_proven_outgoing,
-            is_proven_incoming,
+            routes,
             sequence,
         })
     }
@@ -264,6 +258,7 @@ impl Agent<'_> {
         message_type: MessageType,
         reference: &Reference,
         namespace: IdNamespace,
+        routes: &Routes,
     ) -> Result<Vec<ValidatorIndex>> {
         let list_members = |ids: [&[RoutingId]; 2]| {
             Vec::from_iter(
@@ -286,6 +281,9 @@ impl Agent<'_> {
             Ok(())
         };
         let members = match message_type {
+            MessageType::StatusRequest if routes.is_quoted && routes.senders.len() == 1 => {
+                routes.senders.iter().collect()
+            }
             MessageType::StatusRequest => {
                 let senders = if is_sent_by_debtor(namespace) {
                     debtors
@@ -314,21 +312,17 @@ impl Agent<'_> {
         self,
         message_type: MessageType,
         reference: &Reference,
-        namespace: IdNamespace,
     ) -> Vec<ValidatorIndex> {
         let agents = &reference.agents;
-        let ids = match is_sent_by_debtor(namespace) {
-            _ if message_type == MessageType::Recall => return Vec::new(),
-            true if reference.debtor_member.is_some() => return Vec::new(),
-            true => [&agents.debtor, &agents.instructing],
-            false => [&agents.creditor, &agents.instructed],
-        };
-        // The receiver of a status request about the bank's own transaction is not its owner, also after a move of its id.
-        let is_own = (ids.into_iter().flatten()).any(|id| self.may_have_owned(id));
-        let counterparty = (reference.counterparty.iter())
-            .filter(|id| !is_own && self.find_agent(id) != Some(self.member));
         let mut former_owners = Vec::new();
-        for id in ids.into_iter().flatten().chain(counterparty) {
+        if matches!(
+            message_type,
+            MessageType::Recall | MessageType::StatusRequest
+        ) || reference.debtor_member.is_some()
+        {
+            return former_owners;
+        }
+        for id in agents.debtor.iter().chain(&agents.instructing) {
             let (owner, previous_count) = (self.find_agent(id), former_owners.len());
             let members = self.iter_all_owners(id);
             former_owners.extend(members.filter(|&member| Some(member) != owner));
@@ -339,37 +333,6 @@ impl Agent<'_> {
         former_owners.sort();
         former_owners.dedup();
         former_owners
-    }
-
-    /// Iterates over the present owners of `id`, its head office or its branches, and the members that may have had one.
-    fn iter_all_owners(self, id: &RoutingId) -> impl Iterator<Item = ValidatorIndex> {
-        let present_owners = self.directory.members.iter().filter(move |profile| {
-            (profile.routing_ids.iter()).any(|own| own.covers_agent(id) || id.covers_agent(own))
-        });
-        (present_owners.map(|profile| profile.name))
-            .chain(self.former_ids.iter_owners(id))
-            .filter_map(move |name| self.genesis.find_member(&name))
-    }
-
-    /// Returns whether this bank has `id`, or may have had it.
-    fn may_have_owned(self, id: &RoutingId) -> bool {
-        self.iter_all_owners(id).any(|owner| owner == self.member)
-    }
-
-    /// Returns whether the agents in `OrgnlTxRef` prove that this bank is on `side` of the payment: that side has an
-    /// id that only this bank has had, the other side has only ids that it has never had, or the debtor's member name
-    /// shows it. `InstdAgt` proves nothing, since it is the other bank in either direction.
-    fn proves_own_side(self, reference: &Reference, side: Side) -> bool {
-        let agents = &reference.agents;
-        let side_ids = side.select_value(&agents.debtor, &agents.creditor);
-        let other_ids = side.select_value(&agents.creditor, &agents.debtor);
-        let is_only_own = |id| {
-            self.may_have_owned(id) && self.iter_all_owners(id).all(|owner| owner == self.member)
-        };
-        side_ids.iter().any(is_only_own)
-            || !other_ids.is_empty() && !other_ids.iter().any(|id| self.may_have_owned(id))
-            || (reference.debtor_member)
-                .is_some_and(|name| (name == self.get_name()) == (side == Side::Debtor))
     }
 
     /// Returns what the report on `inquiry` quotes of its payment, `transaction`.

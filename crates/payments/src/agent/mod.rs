@@ -6,6 +6,7 @@ mod follow_up;
 mod inquiry;
 mod quotation;
 mod reuse;
+mod routes;
 mod selection;
 
 use anyhow::Result;

@@ -185,39 +185,15 @@ impl Agent<'_> {
 
     /// Fails if `inquiry` may be about another bank's transaction. This bank's `Void` has no agents to rule that out.
     fn check_void_owner(self, inquiry: &Inquiry) -> Result<(), Mismatch> {
-        let agents = &inquiry.reference.agents;
-        let receivers = match inquiry.namespace {
-            IdNamespace::Payment | IdNamespace::Recall => &agents.creditor,
-            _ => &agents.debtor,
-        };
-        let is_own = match inquiry.quotes_owner() {
-            true if inquiry.message_type == MessageType::Recall => true,
-            _ if inquiry.is_proven_incoming && !inquiry.is_proven_outgoing => false,
-            true => {
-                let (sender_ids, name) = match is_sent_by_debtor(inquiry.namespace) {
-                    true => (&agents.debtor, inquiry.reference.debtor_member),
-                    false => (&agents.creditor, None),
-                };
-                let members = sender_ids.iter().filter_map(|id| self.find_agent(id));
-                let mut members =
-                    members.chain(name.and_then(|name| self.genesis.find_member(&name)));
-                members.next() == Some(self.member)
-            }
-            // The UETR may be that of a payment whose follow-up another bank has sent.
-            false
-                if quotes_original_uetr(&inquiry.reference, inquiry.namespace)
-                    && inquiry.reference.ids.uetr.is_some() =>
-            {
-                false
-            }
-            false => {
-                // A status request is about the bank's own transaction, unless that of its `InstdAgt` fits too.
-                (inquiry.owners.len() == 1 || inquiry.message_type == MessageType::StatusRequest)
-                    && !receivers
-                        .iter()
-                        .any(|id| self.find_agent(id) == Some(self.member))
-            }
-        };
+        let (reference, routes) = (&inquiry.reference, inquiry.routes);
+        // The UETR may be that of a payment whose follow-up another bank has sent.
+        let has_unconfirmed_uetr = !routes.is_quoted
+            && quotes_original_uetr(reference, inquiry.namespace)
+            && reference.ids.uetr.is_some();
+        let is_own = inquiry.message_type == MessageType::Recall
+            || inquiry.owners[0] == self.member
+                && !routes.has_other_sender(self.member)
+                && !has_unconfirmed_uetr;
         is_own.then_some(()).ok_or_else(|| {
             Mismatch::create_unproven(
                 "these ids are those of a rejected transaction of this bank, and the message may mean another \
@@ -259,7 +235,7 @@ impl Agent<'_> {
         // may have come from the bank whose payment the message means.
         let delivered_id = member
             .filter(|_| side == Side::Debtor && !is_debtor && signed_id.is_none())
-            .filter(|_| inquiry.sequence.is_none())
+            .filter(|_| inquiry.sequence.is_none() && reference.debtor_member.is_none())
             .and_then(|member| self.find_routing_id(member));
         let is_delivered_id = (delivered_id.as_ref()).is_none_or(|own| {
             let mut ids = quoted_ids.iter().chain(relay_ids.iter().copied());
@@ -274,12 +250,15 @@ impl Agent<'_> {
         let is_owner = (side == Side::Debtor) == is_sent_by_debtor(inquiry.namespace);
         let required_ids = match quoted_ids.is_empty() {
             false => Vec::from_iter(quoted_ids),
+            true if side == Side::Debtor && reference.debtor_member.is_some() => Vec::new(),
             true if is_owner && member != Some(self.member) => relay_ids.clone(),
             true => Vec::new(),
         };
         let has_other_name = side == Side::Debtor
             && (reference.debtor_member)
                 .is_some_and(|name| self.genesis.find_member(&name) != member);
+        // A hub may address a bank by an id that has since moved.
+        relay_ids.retain(|id| self.iter_all_owners(id).all(|owner| Some(owner) != member));
         let names_other = has_other_name || quoted_ids.iter().chain(relay_ids).any(is_other_member);
         if !names_other
             && is_delivered_id

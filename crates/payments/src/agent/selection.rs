@@ -87,6 +87,14 @@ impl Agent<'_> {
         if let Some(error) = &inquiry.agent_error {
             return Ok(Finding::Mismatch(Mismatch::create_unproven(error)));
         }
+        // No lookup could show which sender is meant, nor that the transaction has not arrived.
+        if inquiry.message_type == MessageType::StatusRequest
+            && inquiry.routes.senders.len() > 1
+            && inquiry.sequence.is_none()
+            && inquiry.sequence_error.is_none()
+        {
+            return Ok(create_sender_mismatch());
+        }
         let Some(literal) = &inquiry.literal else {
             let finding = self.select_by_reading(inquiry, &look_up_claim).await?;
             return Ok(match (finding, &inquiry.sequence_error) {
@@ -97,7 +105,7 @@ impl Agent<'_> {
         let literal_finding = Box::pin(self.select_by_reading(literal, &look_up_claim)).await?;
         // If an incoming payment and the own one under its id have both settled, the status is that of either.
         if let Some((payer, sequence)) = inquiry.sequence
-            && inquiry.may_mean_own_transaction()
+            && inquiry.may_mean_onward_payment()
             && is_settled(&literal_finding)
             && let incoming = look_up_claim(Claim::Sequence { payer, sequence }).await?
             && is_settled(&incoming)
@@ -125,9 +133,6 @@ impl Agent<'_> {
             if !is_selected
                 && (Box::pin(self.find_payment(inquiry, owner, look_up_claim)).await?).is_possible()
             {
-                if inquiry.may_mean_own_transaction() {
-                    return Ok(create_direction_mismatch());
-                }
                 return Ok(Finding::Mismatch(Mismatch::create_unproven(format_args!(
                     "the quoted agent has moved from {}, which also has a transaction with these ids; name the bank \
                      in question by an id that has never moved in InstdAgt or Assgne, or as the only content of \
@@ -150,41 +155,46 @@ impl Agent<'_> {
         let mut findings = Vec::new();
         for &owner in &inquiry.owners {
             let finding = self.find_payment(inquiry, owner, look_up_claim).await?;
-            let is_own_and_directed = owner == self.member
-                && inquiry.message_type == MessageType::StatusRequest
-                && (inquiry.has_uuid() || inquiry.has_proven_direction());
-            // The claim of a sequence has no member, so only the accounts show the direction.
-            let is_incoming = |transaction| match inquiry.sequence {
-                Some(_) => {
-                    self.is_payee(transaction)
-                        && !(inquiry.is_proven_outgoing
-                            && self.find_side_member(transaction, Side::Debtor)
-                                == Some(self.member))
+            if let Finding::Found(payment) = &finding {
+                let transaction = &payment.receipt.transaction;
+                if !self.may_select_transaction(inquiry, owner, transaction) {
+                    return Ok(create_sender_mismatch());
                 }
-                None => owner != self.member,
-            };
-            let is_unselectable = inquiry.may_mean_own_transaction()
-                && matches!(&finding, Finding::Found(payment) if is_incoming(&payment.receipt.transaction));
-            findings.push(match finding {
-                _ if is_unselectable => return Ok(create_direction_mismatch()),
                 // A payment with the quoted agent, or an own one with the quoted UUID, ends the search. A `Void` has no agents.
-                Finding::Found(payment)
-                    if (inquiry.quotes_owner() || is_own_and_directed)
-                        && Transfer::from_transaction(&payment.receipt.transaction).is_some() =>
+                let has_own_uuid = self.asks_as_sender(inquiry, transaction) && inquiry.has_uuid();
+                if (inquiry.quotes_owner() || has_own_uuid)
+                    && Transfer::from_transaction(transaction).is_some()
                 {
-                    return Ok(Finding::Found(payment));
+                    return Ok(finding);
                 }
-                finding => finding,
-            });
+            }
+            findings.push(finding);
         }
         Ok(merge_findings(inquiry, findings))
+    }
+
+    /// Returns whether `inquiry` can mean no other bank's transaction than `transaction`, which has an id of `owner`.
+    fn may_select_transaction(
+        self,
+        inquiry: &Inquiry,
+        owner: ValidatorIndex,
+        transaction: &Transaction,
+    ) -> bool {
+        if inquiry.sequence.is_none() {
+            return inquiry.may_select_owner(owner);
+        }
+        // The id of a sequence names its payer, but this bank may have used it as the `TxId` of an onward payment.
+        !(inquiry.may_mean_onward_payment() && self.is_payee(transaction))
+            || inquiry.routes.is_quoted
+                && inquiry.may_select_owner(self.member)
+                && self.find_side_member(transaction, Side::Debtor) == Some(self.member)
     }
 
     /// Returns whether a transaction with `claim` can only make the answer to `inquiry` pending. Its lookup then
     /// needs no status, and no head proof of its own.
     pub fn is_unselectable_claim(self, inquiry: &Inquiry, claim: &Claim) -> bool {
-        inquiry.may_mean_own_transaction()
-            && matches!(claim, Claim::Payment { member, .. } | Claim::Namespaced { member, .. } if *member != self.member)
+        matches!(*claim, Claim::Payment { member, .. } | Claim::Namespaced { member, .. }
+            if member != self.member && !inquiry.may_select_owner(member))
     }
 
     async fn find_payment<E, F>(
@@ -336,12 +346,12 @@ impl Agent<'_> {
     }
 }
 
-/// Returns the finding for an incoming transaction that fits a status request whose direction is not proven.
-fn create_direction_mismatch() -> Finding<StoredPayment> {
+/// Returns the finding for a status request whose agents do not identify the sender of its transaction.
+fn create_sender_mismatch() -> Finding<StoredPayment> {
     Finding::Mismatch(Mismatch::create_unproven(
-        "this bank has received a transaction with these ids; to ask about that one, quote its agents \
-         in OrgnlTxRef, or give DbtrAgt only its member name in FinInstnId/Nm if their ids have moved; \
-         to get the status of your own, resend it",
+        "the request can mean the transactions of several banks; quote DbtrAgt and CdtrAgt \
+         in OrgnlTxRef and the other bank as InstdAgt or, if their ids have moved, give DbtrAgt only its member \
+         name in FinInstnId/Nm; to get the status of your own, you can also resend it",
     ))
 }
 

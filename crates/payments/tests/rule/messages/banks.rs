@@ -66,7 +66,7 @@ pub fn create_plain_payment(payer: &str, reference: &str) -> Payment {
 }
 
 /// Returns a text such as `RJCT AM05`.
-fn format_status(status: &TransferStatus) -> String {
+pub fn format_status(status: &TransferStatus) -> String {
     match status {
         TransferStatus::Rejected(reason) | TransferStatus::Pending(Some(reason)) => {
             format!("{} {}", status.get_code(), reason.code.as_str())

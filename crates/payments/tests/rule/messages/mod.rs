@@ -3,6 +3,7 @@
 mod banks;
 mod delivery;
 mod lookups;
+mod model;
 mod node;
 mod search;
 mod selection;

@@ -185,14 +185,6 @@ fn a_status_request_with_a_moved_own_bic_selects_no_incoming_payment() {
     }
 }
 
-/// Returns a pacs.028 to the third bank about a return.
-fn format_return_status_request(quotation: &Fields) -> String {
-    quotation.format_status_request(BICS[2]).replace(
-            "<OrgnlTxId>",
-            "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>",
-        )
-}
-
 #[test]
 fn a_status_request_with_a_moved_own_bic_selects_no_incoming_return() {
     let mut banks = Banks::new();
@@ -212,7 +204,7 @@ fn a_status_request_with_a_moved_own_bic_selects_no_incoming_return() {
             creditor_agent: MOVED_BIC.into(),
             ..Fields::create_quotation("R1")
         };
-        banks.post_message(0, &format_return_status_request(&quotation))
+        banks.post_message(0, &quotation.format_return_status_request(BICS[2]))
     };
     // The first bank has had this BIC, so it may mean a return of its own that has not arrived.
     assert_eq!(request_status(&mut banks, ""), "PDNG NARR");
@@ -268,7 +260,7 @@ fn a_status_request_with_only_a_moved_debtor_agent_selects_no_incoming_return() 
             creditor_agent: creditor_agent.into(),
             ..Fields::create_quotation("R1")
         };
-        let xml = format_return_status_request(&quotation);
+        let xml = quotation.format_return_status_request(BICS[2]);
         assert_eq!(banks.post_message(0, &xml), expected_status, "{xml}");
     }
 }
@@ -306,7 +298,8 @@ fn a_status_request_about_an_incoming_return_selects_no_own_void() {
         ..Fields::create_quotation("R1")
     };
     // The second bank is the debtor agent of the returned payment, so it is the receiver of this return.
-    let xml = format_return_status_request(&quotation)
+    let xml = quotation
+        .format_return_status_request(BICS[2])
         .replace(&format_agent("InstdAgt", BICS[2]), "")
         .replace(
             &format_agent("DbtrAgt", BICS[1]),
@@ -730,7 +723,9 @@ fn an_own_void_does_not_answer_for_a_payment_whose_bic_has_moved() {
             banks.post_message(1, &payment.format_status_request(BICS[0])),
             "ACSC"
         );
+        // As before protocol version 3, no member is known to have had the id.
         (banks.directory.members[new_owner].routing_ids).pop();
+        banks.former_ids = Default::default();
         assert_eq!(
             banks.post_message(1, &payment.format_status_request(BICS[0])),
             "ACSC"

@@ -130,7 +130,7 @@ fn a_status_request_with_an_instructed_agent_selects_an_own_void() {
     let creditor_agents = ["", BICS[1], BICS[0]];
     assert_eq!(
         creditor_agents.map(|agent| request_status(&mut banks, agent)),
-        [rejection, rejection, "PDNG NARR"]
+        [rejection, rejection, "PDNG NOOR"]
     );
 
     let incoming = Fields {
@@ -141,7 +141,7 @@ fn a_status_request_with_an_instructed_agent_selects_an_own_void() {
     assert_eq!(banks.post_message(1, &incoming.format_transfer()), "ACSC");
     assert_eq!(
         creditor_agents.map(|agent| request_status(&mut banks, agent)),
-        ["PDNG NARR", rejection, "PDNG NARR"]
+        ["PDNG NARR", rejection, "ACSC"]
     );
 }
 

@@ -210,6 +210,14 @@ impl Fields {
         format_document("pacs.028.001.03", "FIToFIPmtStsReq", &content)
     }
 
+    /// Like [`Self::format_status_request`], about the return whose id is `transaction_id`.
+    pub fn format_return_status_request(&self, receiver: &str) -> String {
+        let group = "<OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId>";
+        let start = format!("<TxInf>{}", format_element("OrgnlGrpInf", group));
+        self.format_status_request(receiver)
+            .replace("<TxInf>", &start)
+    }
+
     pub fn format_acceptance(&self) -> String {
         let content = format!(
             "<GrpHdr><MsgId>M</MsgId>{TIME}</GrpHdr><TxInfAndSts>{}<TxSts>ACCP</TxSts>{}</TxInfAndSts>",
