@@ -173,6 +173,7 @@ fn reserve_bytes(pool: &Semaphore, size_bytes: usize) -> Result<SemaphorePermit<
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use tokio::task::unconstrained;
 
     use super::*;
 
@@ -185,7 +186,9 @@ mod tests {
         // The share is 16 MiB, and the last reservation needs 256 KiB of it.
         for (size_bytes, expected_count) in [(MAX_TRANSACTION_BYTES, 64), (1 << 10, 4_033)] {
             let permits = Vec::from_iter(std::iter::from_fn(|| {
-                let mut permit = admission.reserve_original().now_or_never()?.ok()?;
+                let mut permit = unconstrained(admission.reserve_original())
+                    .now_or_never()?
+                    .ok()?;
                 permit.shrink_to_size(size_bytes);
                 Some(permit)
             }));
