@@ -139,7 +139,9 @@ fn second_process_exits_although_it_can_ask_its_peers_for_changes() {
 #[test]
 fn transport_key_may_ask_for_changes_before_the_first_one() {
     let cluster = start_cluster(3);
-    cluster.wait_for_report("validator-0", "its start", |report| report.has_finalized);
+    cluster.wait_for_report("validator-0", "its readiness", |report| {
+        report.verdict.is_ready()
+    });
     let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
     let key = read_secret_key(&cluster.get_path("validator-1/transport.key")).unwrap();
     let grant = Grant::create_unrestricted(genesis.compute_chain_id(), genesis.validators[1].name);
