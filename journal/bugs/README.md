@@ -8,8 +8,8 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 106 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 101 |
-| [Input was misread](#input-was-misread) | 48 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 102 |
+| [Input was misread](#input-was-misread) | 49 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
 | [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 72 |
@@ -190,6 +190,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A payment with one cancelled id of two was reported as expired](bug-partly-cancelled-ids-reported-expired.md)
 - [A validator that was paused during its suspension and resumption refused ordered payments](bug-paused-validator-refuses-ordered-payments.md)
 - [A refused transaction was reported as `RJCT` while an earlier attempt was valid](bug-pending-attempt-reported-rjct.md)
+- [A lookup gave a validator a payment that was reported as not sent](bug-lookup-reveals-unsent-payment.md)
 - [Python's `cancel_transaction` returned a rejection for a settled payment](bug-python-cancel-reports-paid-as-rejected.md)
 - [Python reported a settled defunding or return as cancelled](bug-python-cancellation-wrong-namespace.md)
 - [Python encrypted a payload to the first member if it did not find the payer](bug-python-encrypts-to-first-member.md)
@@ -269,6 +270,7 @@ A parser accepted an ambiguous value, or refused a valid one.
 - [A proprietary id with the shape of a BIC rejected a payment](bug-proprietary-agent-id-read-as-bic.md)
 - [Python reported its own payment as `SEQUENCE_USED` if `attributes` was a list](bug-python-attribute-list-sequence-used.md)
 - [Python's follow-ups and answers misnamed their signer](bug-python-follow-up-misnames-its-signer.md)
+- [Python's `find_payment` returned the receipt of another reference](bug-python-lookup-drops-hyphens.md)
 - [Python refused an infinite `timeout_s` or `max_answer_age_s`](bug-python-refuses-infinite-limits.md)
 - [Python refused a payment with an id from a payer written `=NAME`](bug-python-verbatim-payer-refused.md)
 - [A recall by an added UETR arrived without its text](bug-recall-by-added-uetr-loses-document.md)

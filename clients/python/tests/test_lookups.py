@@ -230,7 +230,7 @@ def test_account_name_from_the_ledger_is_not_normalized(
     name, key = "DE00123456789012345678", SecretKey.load_file(directory / "keys/alice.key")
     answers = list[Transaction]()
 
-    def keep_answer(answer: Transaction, *_: Any) -> None:
+    def keep_answer(_key: SecretKey, answer: Transaction, *_: Any) -> None:
         answers.append(answer)
         raise NotSentError
 
@@ -242,3 +242,11 @@ def test_account_name_from_the_ledger_is_not_normalized(
         with pytest.raises(NotSentError):
             client.accept_payment(key, reserve)
     assert [answer.body.payer for answer in answers] == [name]
+
+
+def test_a_reference_with_the_digits_of_a_uuid_is_another_id(directory: Path) -> None:
+    reference = "20270110-000000000042-000000000007"
+    with create_client(directory) as client:
+        details = PaymentDetails(0, reference=reference.replace("-", ""))
+        assert send_payment(client, directory, details=details).is_settled
+        assert client.find_payment("member-0", reference) is None

@@ -71,6 +71,7 @@ impl Client {
             business_date: None,
             freshness: self.get_freshness(self.get_high_water_mark()),
             transaction: Some(payment),
+            inbox: None,
             answers_transaction: false,
             waits,
         };

@@ -9,6 +9,7 @@ use vatrena_types::{
 
 use crate::{
     Client, NodeError, NodeIndex, ReadError, Scope, Settled,
+    connection::Inbox,
     proto::{GetSettlementRequest, get_settlement_response},
     reads::{Answer, Freshness, Purpose, require_result},
     receipts::check_settlement,
@@ -22,6 +23,8 @@ pub(crate) struct Query<'a> {
     pub freshness: Freshness<'a>,
     /// A transaction with `claim`, as proof of the payer's key.
     pub transaction: Option<&'a Transaction>,
+    /// That of the submission of `transaction`. A node can order what a lookup gives it, so that counts as sending.
+    pub inbox: Option<&'a Inbox>,
     /// Whether the result must be the answer to `transaction`.
     pub answers_transaction: bool,
     /// Whether the node waits briefly for a settlement.
@@ -86,6 +89,8 @@ impl Client {
     /// Like [`Self::get_dated_settlement`], with `transaction`, which has `claim`, as proof of the payer's key.
     /// A credential with only the scope `submit` is then denied only if another payer has used `claim`, or
     /// the ledger does not accept the business date of `transaction`.
+    ///
+    /// A faulty node can order `transaction`. For a payment that must not be sent, pass its expired cancellation.
     pub async fn get_settlement_as_payer(
         &self,
         claim: Claim,
@@ -108,6 +113,7 @@ impl Client {
             business_date: business_date.filter(|_| matches!(claim, Claim::Payment { .. })),
             freshness: self.get_freshness(self.get_high_water_mark()),
             transaction,
+            inbox: None,
             answers_transaction: false,
             waits: false,
         };
@@ -125,20 +131,21 @@ impl Client {
         }
     }
 
-    /// Returns the answer to `transaction`, or the absence of `claim`, which it has. `Proven(None)` means
+    /// Returns the answer to the transaction of `inbox`, or the absence of `claim`, which it has. `Proven(None)` means
     /// that `claim` is used, but that a quorum reports no own receipt.
     pub(crate) async fn find_answer(
         &self,
-        transaction: &Transaction,
+        inbox: &Inbox,
         claim: &Claim,
         freshness: Freshness<'_>,
         late_validator: Option<NodeIndex>,
     ) -> Result<Answer<Option<Settled>>, ReadError> {
         let query = Query {
             claim,
-            business_date: transaction.get_business_date(),
+            business_date: inbox.transaction.get_business_date(),
             freshness,
-            transaction: Some(transaction),
+            transaction: Some(&inbox.transaction),
+            inbox: Some(inbox),
             answers_transaction: true,
             waits: false,
         };
@@ -191,6 +198,9 @@ impl Client {
         node_index: NodeIndex,
         mut rpc_client: RpcClient,
     ) -> Result<Answer<Settled>, NodeError> {
+        if query.inbox.is_some_and(|inbox| !inbox.claim_for_sending()) {
+            return Err(NodeError::NoAnswer);
+        }
         let context = &self.get_group().context;
         let nonce: AbsenceNonce = rand::random();
         let response = rpc_client

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 from ._arguments import check_type
 from .errors import FormatError
-from .payment import PaymentDetails
+from .payment import PaymentDetails, normalize_id
 from .transaction import (
     Issue,
     OpenAccount,
@@ -139,9 +139,8 @@ def list_payment_ids(payment_id: uuid.UUID | str) -> list[uuid.UUID | str]:
     ids: list[uuid.UUID | str] = [
         text for text in texts if "Cc" not in map(unicodedata.category, text)
     ]
-    try:
-        value = uuid.UUID(payment_id.strip())
-    except ValueError:
+    value = normalize_id(payment_id.strip())
+    if not isinstance(value, uuid.UUID):
         return ids
     return list(dict.fromkeys([value, *ids, *_list_uuid_references(value)]))
 

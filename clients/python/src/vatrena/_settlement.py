@@ -16,7 +16,7 @@ from ._input import (
     normalize_account,
 )
 from ._message_ids import check_round_trip
-from ._signing import SigningCalls
+from ._signing import SigningCalls, sign_cancellation
 from ._submission import (
     NoEffectError,
     UnusableSequenceError,
@@ -156,9 +156,9 @@ class SettlementCalls(SigningCalls):
         """
         check_key(key)
         check_type("transaction", transaction, Transaction)
-        sign_cancellation = functools.partial(self._sign_cancellation, key, transaction)
+        sign_attempt = functools.partial(self._sign_cancellation, key, transaction)
         try:
-            settlement = self._settle_attempt(sign_cancellation(), sign_cancellation, transaction)
+            settlement = self._settle_attempt(key, sign_attempt(), sign_attempt, transaction)
         except WithheldError:
             raise
         except (OutcomeUnknownError, AccessDeniedError) as error:
@@ -215,12 +215,16 @@ class SettlementCalls(SigningCalls):
             business_date=business_date,
         )
         transaction = sign_attempt()
-        return check_not_cancelled(transaction, self._settle_attempt(transaction, sign_attempt))
+        return check_not_cancelled(
+            transaction, self._settle_attempt(key, transaction, sign_attempt)
+        )
 
-    def _settle_before_expiry(self, transaction: Transaction) -> Settlement | None:
+    def _settle_before_expiry(
+        self, transaction: Transaction, key: SigningKey | None = None
+    ) -> Settlement | None:
         expires_at_s = transaction.body.expires_at_ms / 1000
         while (started_at_s := time.time()) < expires_at_s:
-            (result,) = self._settle_group([transaction])
+            (result,) = self._settle_group([transaction], key=key)
             if isinstance(result, _FINAL_RESULTS | AccessDeniedError):
                 return _unwrap_result(result)
             time.sleep(max(min(started_at_s + self.timeout_s, expires_at_s) - time.time(), 0))
@@ -228,28 +232,37 @@ class SettlementCalls(SigningCalls):
 
     def _settle_attempt(
         self,
+        key: SigningKey,
         attempt: Transaction,
         sign_again: Callable[[], Transaction],
         payment: Transaction | None = None,
     ) -> Settlement:
         """Submit `attempt`, and a new one if the log is dated after its expiry."""
         payments = [payment] if payment else None
-        (result,) = self._settle_group([attempt], payments)
+        (result,) = self._settle_group([attempt], payments, key)
         if (
             isinstance(result, NoEffectError)
             and self._pool.log_timestamp_ms > attempt.body.expires_at_ms
         ):
-            (result,) = self._settle_group([sign_again()], payments)
+            (result,) = self._settle_group([sign_again()], payments, key)
         return _unwrap_result(result)
 
     def _settle_group(
-        self, transactions: Sequence[Transaction], payments: Sequence[Transaction] | None = None
+        self,
+        transactions: Sequence[Transaction],
+        payments: Sequence[Transaction] | None = None,
+        key: SigningKey | None = None,
     ) -> list[Settlement | VatrenaError]:
-        """Return the status of each transaction, or of each of the `payments` that they cancel."""
+        """Return the status of each transaction, or of each of the `payments` that they cancel.
+
+        `key` is the one that has signed `transactions`, if the caller has it.
+        """
         if self.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
             self._check_activation(transactions)
         refusals = [
-            self._check_is_due(each) or self._check_round_trip(each) or self._check_recorded(each)
+            self._check_is_due(each, key)
+            or self._check_round_trip(each, key)
+            or self._check_recorded(each)
             for each in transactions
         ]
         sendable = list(itertools.compress(transactions, (not error for error in refusals)))
@@ -263,7 +276,9 @@ class SettlementCalls(SigningCalls):
         self._wait_for_revocations(results)
         return results
 
-    def _check_is_due(self, transaction: Transaction) -> VatrenaError | None:
+    def _check_is_due(
+        self, transaction: Transaction, key: SigningKey | None
+    ) -> VatrenaError | None:
         """Refuse a future business date, unless an id is used."""
         day, operation = transaction.business_date, transaction.body.operation
         if day is None or isinstance(operation, Void | Accept | Reject):
@@ -284,25 +299,37 @@ class SettlementCalls(SigningCalls):
             f"business_date {day} is after today, {today}, and a payment settles when it is sent; "
             "nothing was sent"
         )
-        return self._refuse_unless_used(transaction, refusal)
+        return self._refuse_unless_used(transaction, key, refusal)
 
-    def _check_round_trip(self, transaction: Transaction) -> VatrenaError | None:
+    def _check_round_trip(
+        self, transaction: Transaction, key: SigningKey | None
+    ) -> VatrenaError | None:
         refusal = check_round_trip(self.genesis, transaction)
-        return refusal and self._refuse_unless_used(transaction, refusal)
+        return refusal and self._refuse_unless_used(transaction, key, refusal)
 
     def _refuse_unless_used(
-        self, transaction: Transaction, refusal: VatrenaError
+        self, transaction: Transaction, key: SigningKey | None, refusal: VatrenaError
     ) -> VatrenaError | None:
-        """A transaction with a used id moves no money, and gets the status of an earlier one."""
+        """A transaction with a used id moves no money, and gets the status of an earlier one.
+
+        A validator could order `transaction`, so an expired cancellation proves the key instead.
+        """
+        submitted = transaction if key is None else sign_cancellation(key, transaction, 0)
         try:
-            claims = transaction.list_claims()
-            answers = (find_claim(self._pool, claim, submitted=transaction) for claim in claims)
+            answers = (
+                find_claim(self._pool, claim, submitted=submitted, omits_bytes=key is None)
+                for claim in transaction.list_claims()
+            )
             if any(answer and is_in_force(self._pool, answer.own) for answer in answers):
                 return None
         except UnavailableError as error:
             return NotSentError(str(error))
         except OutsideScopeError:
-            pass
+            if key is None:
+                return NotSentError(
+                    f"{refusal}; whether an earlier call has paid it is unknown, since that lookup "
+                    "needs the scope `read-own`, or the payer's key as in `send_payment`"
+                )
         except AccessDeniedError as error:
             return error
         return refusal

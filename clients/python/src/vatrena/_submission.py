@@ -224,17 +224,21 @@ def find_claim(
     *,
     submitted: Transaction | None = None,
     after_expiry: bool = False,
+    omits_bytes: bool = False,
 ) -> Answer | None:
     """Return the use of `claim`, or `None` if it is proven unused.
 
     `submitted` proves the payer's key, and has the business date. With `after_expiry`, the result
     is its own answer, and an absence is from after its expiry.
+
+    The validator can order `submitted`, unless `omits_bytes`. It then proves no key.
     """
     request = _create_lookup_request(claim)
     request.nonce = secrets.token_bytes(NONCE_BYTES)
     min_timestamp_ms = None
     if submitted is not None:
-        request.transaction_id, request.transaction = submitted.id, submitted.encode_bytes()
+        request.transaction_id = submitted.id
+        request.transaction = b"" if omits_bytes else submitted.encode_bytes()
         request.business_date = ((submitted.business_date or EPOCH) - EPOCH).days
         request.answers_transaction = after_expiry and submitted.has_payment_id()
         min_timestamp_ms = submitted.body.expires_at_ms + 1 if after_expiry else None

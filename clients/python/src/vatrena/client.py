@@ -159,8 +159,10 @@ class Client(ClearingCalls):
         )
         transaction = sign_payment()
         if deadline is None:
-            return check_not_cancelled(transaction, self._settle_attempt(transaction, sign_payment))
-        if settlement := self._settle_before_expiry(transaction):
+            return check_not_cancelled(
+                transaction, self._settle_attempt(key, transaction, sign_payment)
+            )
+        if settlement := self._settle_before_expiry(transaction, key):
             return check_not_cancelled(transaction, settlement)
         # A read moves past unresponsive validators without using up the timeout.
         with contextlib.suppress(VatrenaError):

@@ -11,7 +11,10 @@ use vatrena_client::{
     ClientOptions, GroupStatistics, LogContent, SubmitError, proto::RefusalCause,
 };
 
-use crate::mock::{Behavior, MockNetwork};
+use crate::{
+    mock::{Behavior, MockNetwork, get_unix_time_ms},
+    submissions::sign_with_expiry,
+};
 
 const VALIDATOR_COUNT: usize = 64;
 const FAULTY_COUNT: usize = 31;
@@ -372,4 +375,24 @@ async fn payment_that_is_released_before_its_send_deadline_is_not_withdrawn() {
     };
     let (result, ()) = tokio::join!(submission.wait_for_settlement(), end_outage);
     result.unwrap();
+}
+
+/// A payment that has expired by the client's clock can still be valid by the ledger's.
+#[tokio::test(start_paused = true)]
+async fn payment_that_only_a_lookup_has_given_to_a_validator_is_not_reported_as_unsent() {
+    let mock = start_network_of(1).await;
+    mock.set_behavior(0, Behavior::FailLookups(tonic::Code::Unavailable));
+    mock.pipeline.limit_rate(1);
+    let client = mock.create_client();
+    for sequence in 2..200 {
+        let mut submission = client.submit(mock.sign_payment(sequence));
+        tokio::spawn(async move { submission.wait_for_commit().await.map(drop) });
+    }
+    sleep(Duration::from_secs(1)).await;
+    let expires_at_ms = get_unix_time_ms() + 500;
+    let mut submission = client.submit(sign_with_expiry(&mock, "alice", expires_at_ms));
+    submission.set_deadline(Instant::now() + Duration::from_secs(4));
+    let error = submission.wait_for_settlement().await.unwrap_err();
+    assert!(!mock.pipeline.received_sequences.lock().contains(&1));
+    assert!(matches!(error, SubmitError::Unknown { .. }), "{error}");
 }

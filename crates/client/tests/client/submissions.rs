@@ -154,7 +154,7 @@ async fn reports_locally_confirmed_refusals_as_invalid() {
     );
 }
 
-fn sign_with_expiry(mock: &MockNetwork, payer: &str, expires_at_ms: u64) -> Transaction {
+pub fn sign_with_expiry(mock: &MockNetwork, payer: &str, expires_at_ms: u64) -> Transaction {
     let body = TransactionBody {
         expires_at_ms,
         ..*mock.network.sign_payment(payer, 1, "bob", 1).get_body()
