@@ -422,6 +422,7 @@ See [protocol versions](../protocol-versions.md).
 - [`restore` cannot be repeated once it has created a segment](bug-interrupted-restore-cannot-be-repeated.md)
 - [A batch with known damage is not fetched while its archive is unmounted](bug-known-damage-in-unmounted-archive-not-fetched.md)
 - [An old disk whose store was down forked the chain beside a lagging peer](bug-lagging-peer-vouches-for-old-disks.md)
+- [Headers that an unchecked start had stored hid an old disk](bug-later-headers-hide-old-disk.md)
 - [The link to a lost file was removed before the repair was durable](bug-link-removed-before-repair-is-durable.md)
 - [After a lost archive, a rebuild of the sequence index filled the disk, and `archive` freed nothing](bug-lost-archive-index-rebuild-pins-disk.md)
 - [A lost archive was fetched again at 37 blocks a second](bug-lost-archive-repair-slow.md)

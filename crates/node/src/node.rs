@@ -178,6 +178,7 @@ fn open_stores(
     )?;
     // The block store's lock keeps a second process from writing the file.
     bind_data_directory(directory, committee.get_chain_id())?;
+    crate::store::record_unchecked_height((directory, config), membership, &blocks)?;
     if committee.get_epoch() > 0 {
         check_boundary_blocks(directory, &blocks, committee, 0)?;
         // The genesis file may have later changes, and an audit does not read that file.

@@ -11,6 +11,7 @@ use vatrena_node::operator::FindingCode;
 use vatrena_node::store::StoreConfig;
 
 use self::mock_s3::MockS3;
+use crate::harness::changes::{prepare_change, submit_change};
 use crate::harness::{Process, Signal, cluster::Cluster, wait_until};
 use crate::{FIRST, configure_stores, initialize_stores, pay_until_evicted, wait_for_finding};
 
@@ -210,4 +211,52 @@ fn old_disk_whose_store_is_down_waits_if_another_store_shows_later_blocks() {
     std::thread::sleep(Duration::from_secs(6));
     let output = cluster.stop_node(unchecked, Signal::KILL);
     assert!(!output.contains("start-up finished"), "{output}");
+}
+
+#[test]
+fn headers_that_an_unchecked_start_has_stored_do_not_hide_an_old_disk() {
+    const STORE: &str = "store-validator-0";
+    const DATA: &str = "validator-0/data";
+    let mut cluster = create_with_directories(3);
+    let root = cluster.get_path("");
+    let replace_tree = |source: &str, target: &str| {
+        _ = fs::remove_dir_all(root.join(target));
+        let mut copy = Command::new("cp");
+        copy.args(["-a", source, target]).current_dir(&root);
+        assert!(copy.status().unwrap().success());
+    };
+    replace_tree(DATA, "old-data");
+    cluster.start_validators();
+    cluster.send_payments(1);
+    let report = cluster.wait_for_report(FIRST, "a new block", |report| report.has_finalized);
+    cluster.wait_for_report(FIRST, "a later sealed block", |later| {
+        later.store.as_ref().unwrap().sealed_height > report.finalized.height
+    });
+    cluster.stop_node(FIRST, Signal::TERM);
+    replace_tree(STORE, "store-before-change");
+    // Each later start stores the blocks around this change, which are above the last one of that store.
+    cluster.start_node(FIRST);
+    let members = ["member-0", "member-1", "member-2"].map(|name| (name, "client.toml".to_owned()));
+    let submit = prepare_change(&root, "--set max_clock_skew_ms=1100", &members);
+    submit_change(&root, &submit).assert_exit(0);
+    cluster.wait_for_report(FIRST, "the change", |report| report.epoch == 1);
+    for name in cluster.list_validators() {
+        cluster.stop_node(&name, Signal::KILL);
+    }
+
+    for starts_without_store in [false, true] {
+        replace_tree("old-data", DATA);
+        if starts_without_store {
+            fs::remove_dir_all(root.join(STORE)).unwrap();
+            cluster.start_node(FIRST);
+            wait_for_finding(&cluster, FindingCode::StoreUnavailable, true);
+            cluster.stop_node(FIRST, Signal::KILL);
+        }
+        replace_tree("store-before-change", STORE);
+        cluster.start_node(FIRST);
+        wait_until("the validator starts as after a lost disk", || {
+            (cluster.processes[FIRST].read_output()).contains("the object store is ahead")
+        });
+        cluster.stop_node(FIRST, Signal::KILL);
+    }
 }

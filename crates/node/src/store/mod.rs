@@ -31,8 +31,8 @@ use vatrena_types::{Digest, Height};
 use self::client::StoreClient;
 pub use self::config::StoreConfig;
 pub(crate) use self::full_disk::open_with_free_space;
-pub(crate) use self::old_disk::SharedDiskCheck;
 pub use self::old_disk::confirm_disk;
+pub(crate) use self::old_disk::{SharedDiskCheck, record_unchecked_height};
 use crate::{
     config::{NodeConfig, NodeDirectory, read_genesis},
     epochs::apply_stored_changes,
@@ -276,12 +276,12 @@ pub(crate) fn start_thread(
     };
     *status.store.lock() = Some(worker.create_report(Duration::ZERO));
     if membership.member.is_some() {
-        old_disk::take_confirmation(directory);
-        status.disk_check.start_check();
+        old_disk::start_check(directory, &membership, &status, &mut worker)?;
     }
     let (thread_settlements, origin) = (settlements.clone(), Instant::now());
     let (directory, memberships) = (directory.clone(), memberships.clone());
     supervisor.spawn_thread("tiering", move |supervisor| {
+        let mut is_disk_checked = false;
         while !supervisor.is_stopping() {
             let results = thread_settlements
                 .get()
@@ -291,7 +291,13 @@ pub(crate) fn start_thread(
             let space = (log.get_disk_budget().measure_eviction_space()).unwrap_or_default();
             let has_work = worker.run_round(origin.elapsed(), results, space);
             let mut report = worker.create_report(origin.elapsed());
-            old_disk::advance_check((supervisor, &directory), &status, &worker, &mut report)?;
+            is_disk_checked = is_disk_checked
+                || old_disk::advance_check(
+                    (supervisor, &directory),
+                    &status,
+                    &worker,
+                    &mut report,
+                )?;
             *status.store.lock() = Some(report);
             if let Some(evidence) = worker
                 .get_fork()

@@ -13,11 +13,21 @@ use std::{
 
 use anyhow::{Result, ensure};
 use vatrena_consensus::DiskCheck;
+use vatrena_replica::Membership;
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{TierReport, TierWorker, write_atomically};
-use vatrena_types::CommitCertificate;
+use vatrena_storage::{
+    BlockStore, TierReport, TierWorker, disk::DiskPath, read_checksummed, sync_directory,
+    write_atomically, write_checksummed,
+};
+use vatrena_types::{CommitCertificate, Height};
 
-use crate::{config::NodeDirectory, lost_disk::mark_lost_disk, status::Status};
+use crate::{
+    config::{NodeConfig, NodeDirectory},
+    lost_disk::mark_lost_disk,
+    status::Status,
+};
+
+const HEIGHT_FILE_VERSION: u32 = 1;
 
 const CHECKS: [DiskCheck; 4] = [
     DiskCheck::Passed,
@@ -48,11 +58,6 @@ impl SharedDiskCheck {
         index.expect("every value is listed") as u8
     }
 
-    pub(super) fn start_check(&self) {
-        self.index
-            .store(Self::find_index(DiskCheck::Pending), Relaxed);
-    }
-
     /// Returns whether the value has changed. `Passed` is final.
     pub fn update_value(&self, check: DiskCheck) -> bool {
         let (index, passed_index) = (Self::find_index(check), Self::find_index(DiskCheck::Passed));
@@ -76,20 +81,96 @@ pub fn confirm_disk(directory: &NodeDirectory) -> Result<()> {
 
 /// Deletes the record of [`confirm_disk`], and returns whether there was one. It counts only for the running process,
 /// since a copy of the disk may contain it.
-pub(super) fn take_confirmation(directory: &NodeDirectory) -> bool {
+fn take_confirmation(directory: &NodeDirectory) -> bool {
     std::fs::remove_file(get_confirmation_path(directory)).is_ok()
 }
 
-/// Publishes the state of the check, and adds its consequence to the failure in `report`.
+/// The file with the recovery number and the highest header that the disk had before its first start without a passed
+/// check. Later headers come from changes and from peers, and do not show the age of the write-ahead log.
+fn get_height_path(directory: &NodeDirectory) -> PathBuf {
+    directory.get_data_directory().join("unchecked-height")
+}
+
+/// Returns `None` if the last check has passed, or if a recovery has replaced the write-ahead log since.
+fn read_unchecked_height(
+    directory: &NodeDirectory,
+    membership: &Membership,
+) -> Result<Option<Height>> {
+    match read_checksummed::<(u16, Height)>(get_height_path(directory), HEIGHT_FILE_VERSION) {
+        Err(error) if error.is_corruption() => Ok(Some(Height(0))),
+        record => Ok(record?
+            .filter(|&(number, _)| number == membership.genesis.get_recovery_number())
+            .map(|(_, height)| height)),
+    }
+}
+
+fn delete_unchecked_height(directory: &NodeDirectory) -> Result<()> {
+    let path = get_height_path(directory);
+    if path.try_exists()? {
+        DiskPath::from(path).remove_file()?;
+        sync_directory(directory.get_data_directory())?;
+    }
+    Ok(())
+}
+
+/// Records the height that the check compares with the store. It must precede every write to `blocks`.
+pub(crate) fn record_unchecked_height(
+    (directory, config): (&NodeDirectory, &NodeConfig),
+    membership: &Membership,
+    blocks: &BlockStore,
+) -> Result<()> {
+    if config.store.is_none() || membership.member.is_none() {
+        return delete_unchecked_height(directory);
+    }
+    if read_unchecked_height(directory, membership)?.is_none() {
+        let height = blocks.get_heights().get_highest_height();
+        let record = (membership.genesis.get_recovery_number(), height);
+        write_checksummed(get_height_path(directory), HEIGHT_FILE_VERSION, &record)?;
+    }
+    Ok(())
+}
+
+/// Starts the check of a validator's disk, before the first round of `worker`.
+pub(super) fn start_check(
+    directory: &NodeDirectory,
+    membership: &Membership,
+    status: &Status,
+    worker: &mut TierWorker,
+) -> Result<()> {
+    if let Some(height) = read_unchecked_height(directory, membership)? {
+        worker.ignore_later_headers(height);
+    }
+    take_confirmation(directory);
+    let index = SharedDiskCheck::find_index(DiskCheck::Pending);
+    status.disk_check.index.store(index, Relaxed);
+    Ok(())
+}
+
+/// Publishes the state of the check, and adds its consequence to the failure in `report`. Returns whether the check
+/// has passed, and needs no further call.
 pub(super) fn advance_check(
     (supervisor, directory): (&Supervisor, &NodeDirectory),
     status: &Arc<Status>,
     worker: &TierWorker,
     report: &mut TierReport,
-) -> Result<()> {
-    if status.disk_check.get_value() == DiskCheck::Passed {
-        return Ok(());
+) -> Result<bool> {
+    if status.disk_check.get_value() != DiskCheck::Passed {
+        publish_check((supervisor, directory), status, worker, report)?;
     }
+    let has_passed = status.disk_check.get_value() == DiskCheck::Passed;
+    if has_passed {
+        // The next rounds upload later blocks, which must not make this disk look old.
+        delete_unchecked_height(directory)?;
+    }
+    Ok(has_passed)
+}
+
+fn publish_check(
+    (supervisor, directory): (&Supervisor, &NodeDirectory),
+    status: &Arc<Status>,
+    worker: &TierWorker,
+    report: &mut TierReport,
+) -> Result<()> {
     if let Some(certificate) = worker.get_later_certificate() {
         (status.disk_check.certificate).get_or_init(|| certificate.clone());
     }

@@ -77,7 +77,7 @@ pub struct TierWorker {
     /// The store's newest checkpoint, if `state` reflects it.
     known_checkpoint: Option<NewestCheckpoint>,
     recorded_owner: Option<StoreOwner>,
-    /// The highest block that the disk had at the start.
+    /// The highest block that the disk had at the start, with which the store is compared.
     disk_height: Height,
     is_disk_outdated: Option<bool>,
     later_certificate: Option<Arc<vatrena_types::CommitCertificate>>,
@@ -104,6 +104,10 @@ pub struct TierWorker {
     failure: Option<String>,
 }
 
+fn compute_disk_height(header_height: Height, state: &TierState) -> Height {
+    header_height.max((state.verified_height).min(state.contents.get_sealed_height()))
+}
+
 impl TierWorker {
     /// Returns `None` if no sealed log is attached to `log`.
     pub fn new(log: Arc<FinalizedLog>, config: TierConfig) -> Option<Self> {
@@ -120,10 +124,9 @@ impl TierWorker {
             has_written_checkpoint: false,
             known_checkpoint: None,
             recorded_owner: None,
-            disk_height: (log.get_block_store().get_heights().get_highest_height()).max(
-                state
-                    .verified_height
-                    .min(state.contents.get_sealed_height()),
+            disk_height: compute_disk_height(
+                log.get_block_store().get_heights().get_highest_height(),
+                &state,
             ),
             is_disk_outdated: None,
             later_certificate: None,
@@ -148,6 +151,11 @@ impl TierWorker {
             state,
             log,
         })
+    }
+
+    /// Makes the headers above `height` irrelevant to [`Self::is_disk_outdated`]. It must precede the first round.
+    pub fn ignore_later_headers(&mut self, height: Height) {
+        self.disk_height = (self.disk_height).min(compute_disk_height(height, &self.state));
     }
 
     /// Performs one round of steps, and returns whether the next one has work at once. `results` is `None` until the
