@@ -88,6 +88,14 @@ fn old_receipts_verify() {
         ("0.6.0", "settlement", settlement),
         ("0.6.0", "rejection", rejection),
         ("0.6.0", "details", "settled: alice pays 10.00 EUR to carol"),
+        (
+            "0.7.0",
+            "commit",
+            "does not prove the outcome: alice pays 1.00 EUR",
+        ),
+        ("0.7.0", "settlement", settlement),
+        ("0.7.0", "rejection", rejection),
+        ("0.7.0", "details", "settled: alice pays 10.00 EUR to carol"),
     ] {
         let arguments = format!("verify --genesis genesis.toml {name}.receipt");
         run_command(&get_fixture_directory(version), &arguments)
@@ -105,6 +113,7 @@ fn old_data_directories_pass_the_audit() {
         ("0.4.0", "(11 settled)"),
         ("0.5.0", "(12 settled)"),
         ("0.6.0", "(11 settled)"),
+        ("0.7.0", "(11 settled)"),
     ] {
         let directory = extract_network(version);
         for index in 0..VALIDATOR_COUNT {
@@ -195,8 +204,22 @@ fn network_of_0_6_0_resumes_without_rebuilding_anything() {
 }
 
 #[test]
+fn network_of_0_7_0_resumes_without_rebuilding_anything() {
+    assert_network_resumes("0.7.0");
+}
+
+#[test]
 fn ids_and_encrypted_payloads_of_0_6_0_stay_in_force() {
-    let devnet = Devnet::start_in(extract_network("0.6.0"), VALIDATOR_COUNT);
+    assert_ids_and_payloads_stay_in_force("0.6.0");
+}
+
+#[test]
+fn ids_and_encrypted_payloads_of_0_7_0_stay_in_force() {
+    assert_ids_and_payloads_stay_in_force("0.7.0");
+}
+
+fn assert_ids_and_payloads_stay_in_force(version: &str) {
+    let devnet = Devnet::start_in(extract_network(version), VALIDATOR_COUNT);
     (devnet.run_command(&format!("{ID_PAYMENT} --reference INV-1 --uetr {UETR}")))
         .assert_exit(0)
         .assert_contains("first attempt");

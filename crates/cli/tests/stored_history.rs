@@ -46,7 +46,10 @@ test_releases!(
     stores_replace_the_archives_despite_a_kill_at_each_step: assert_stores_replace_the_archives,
     v0_1_0: "0.1.0", v0_2_0: "0.2.0", v0_3_0: "0.3.0", v0_4_0: "0.4.0", v0_5_0: "0.5.0"
 );
-test_releases!(node_is_restored_from_its_store: assert_store_restores_a_node, v0_6_0: "0.6.0");
+test_releases!(
+    node_is_restored_from_its_store: assert_store_restores_a_node,
+    v0_6_0: "0.6.0", v0_7_0: "0.7.0"
+);
 
 /// Runs each complete validator alone, since peers would repair whatever a migration loses.
 fn assert_nodes_keep_their_logs(version: &str) {
