@@ -139,6 +139,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [Simulating the whole node](node-simulator.md)
 - [Known failures of other systems, and their tests here](failures-of-other-systems.md)
 - [The checks of release 0.6.0](release-0.6.0.md)
+- [The checks of release 0.7.0](release-0.7.0.md)
 - [Independent fault tests of the redesigns](fault-tests-of-0.6.0.md)
 - [Independent tests of the object store, of changes without a restart, and of the fixed deadlines](fault-tests-of-stores-and-changes.md)
 - [Independent check of the promises of 0.6.0](fault-tests-of-the-release.md)

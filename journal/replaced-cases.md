@@ -54,7 +54,7 @@ These no longer reach their fault:
 
 ## Before 0.7.0
 
-[replaced-cases-of-0.6.0.patch](replaced-cases-of-0.6.0.patch) adapts the set-up of five scripts for the bugs of 0.6.0. A model that had not written it read it, and found that no assertion changes.
+[replaced-cases-of-0.6.0.patch](replaced-cases-of-0.6.0.patch) adapts the set-up of six scripts for the bugs of 0.6.0. A model that had not written it read the first four, and found that no assertion changes.
 
 | Script | Adaptation |
 |---|---|
@@ -62,6 +62,18 @@ These no longer reach their fault:
 | `recovery-uses-disk-or-store` | It runs `store confirm-disk`, since a start waits for the store |
 | `follower-log-with-a-store-cannot-be-recovered` | It also copies the store, as the manual says |
 | `payload-expansion-blocks-inbox` | The Python client's limit and padding are off, as in another bank's program |
-| `replaying-witness-signs-empty-feed` | It deletes the increments, so that there is a replay. That can still end too early for the script |
 
-`evicted-feed-runs-block-followers` fails in its set-up, since the runs that it needs are merged. Its test is `a_node_with_a_local_feed_index_serves_what_its_witnesses_have_evicted`.
+## At 0.7.0
+
+The other two changes in that patch also affect only the set-up. No second model has read them, but each script was run once on 0.6.0, where it shows its bug, and once on 71bf68fb, where it passes.
+
+| Script | Adaptation |
+|---|---|
+| `replaying-witness-signs-empty-feed` | It deletes the increments and `verified-blocks`, since either shortens the replay during which the liar must ask. The liar was built from 47b4a6b6 in both runs |
+| `evicted-feed-runs-block-followers` | The disk budget is 16 GiB instead of 256 MiB until the eviction. A node writes a run whenever its log has grown by a 16th of its usable space, and merges 16 runs into one. The script needs ten separate ones, and now gets 11 |
+
+[replaced-cases-at-0.7.0.patch](replaced-cases-at-0.7.0.patch) adapts one of the 121 remaining scripts for the bugs of 0.4.0 and 0.5.0. No second model has read it.
+
+| Script | Adaptation |
+|---|---|
+| `retention-sequence-file-never-finishes` | It took exit code 4 for a timeout. The file's old row, which has another business date, is withheld as in 0.6.0, but that now exits with 4 instead of 3. The script accepts 4 only if that row is withheld, none is unknown, and the balance shows the new row paid once |

@@ -1,0 +1,43 @@
+# The checks of release 0.7.0
+
+Unless a section says otherwise, these ran on one shared machine with 32 cores, at a load average of 150 to 650. Each section names its commit, since the code was still changing.
+
+## Upgrades
+
+`scripts/upgrade-check.py` passed at its first run for each of the six releases, with a release build of 71bf68fb. The old programs were built from their releases' commits.
+
+| From | Upgrade | Reruns after the activation |
+|---|---|---|
+| 0.6.0 | Three validators and a follower roll under load, one with a store. They go back after SIGTERM, and again after SIGKILL | All five are reported as settled, as they are at each earlier step |
+| 0.3.0, 0.4.0, 0.5.0 | One stop of all nodes | All five are reported as settled |
+| 0.2.0 | The same | Three are settled, and two are refused, as at 0.6.0 |
+| 0.1.0 | The same | The payment with a sequence is settled, and both files are refused |
+
+No rerun moved money. The script has no gateway and no open reservation, and does not measure how long a payment waits.
+
+## Fixtures
+
+The fixtures of 0.7.0 were written at 71bf68fb, and take 3.4 MB. Compared with that of 0.6.0, the network with a history has four new kinds of files: `wal/watermark`, `verified-blocks`, and a store's `owner` and `changes/`.
+An increment of a snapshot takes 500,000 transactions, so no fixture has one. It is derived data.
+
+The fixtures of 0.6.0 have the manifest, the log with its indexes and checkpoints, snapshots, the write-ahead log, changes, a gap, and stores with evicted segments and backups.
+They have no follower, no evidence, no recovery, no evicted run of the feed index and no `admin-keys`. The upgrade check has a follower.
+For the others, the Borsh definitions of eight crates, among them `storage`, `node` and `recovery`, were compared between e90ddbd6 and 71bf68fb. Only the report of a recovery differs, and it has a new version.
+
+## Reproductions of earlier bugs
+
+All ran on a release build of 71bf68fb, and none found a bug again. [replaced-cases.md](replaced-cases.md#at-070) has the adaptations.
+
+| Scripts | First run | The others |
+|---|---|---|
+| 121 for the bugs of 0.4.0 and 0.5.0 | 120 passed | One took a documented change of an exit code for its bug, and passes as adapted |
+| The controls of the 114 for the bugs of 0.6.0 | 111 passed | Three failed under the machine's load, see below |
+| Two for the bugs of 0.6.0 whose set-up had failed | Both pass as adapted | Both still show their bug on 0.6.0 |
+
+No log of the 121 has an uncaught exception, which at 0.6.0 had let some pass without load.
+
+| Control | First run | Later runs |
+|---|---|---|
+| `clients-return-to-slow-validator` | The slow validator accepted 849 payments a second, and then 5,678 | With priority on 16 cores, 2 of 2 passed, with at most 46. So did one of 0.6.0 |
+| `slow-execution-stops-payments` | The worst 10 s ordered 628 of 10,000 payments a second | With priority on 16 cores, one passed, with 9,931 |
+| `automatic-rejections-exhaust-quota` | Its set-up sent only 182,000 reservations in 120 s | One passed, with 222,000, at a load average of about 250 |
