@@ -7,6 +7,7 @@
 #
 # The volume holds node.key, transport.key, node.toml, genesis.toml, descriptor.toml and the directory data/, which
 # `vatrena member join` creates and without which a new network never starts. It must belong to user 7400.
+# Load deploy/vatrena.nft on the host.
 # Host networking keeps address translation off the control path. Set no CPU limit: throttling is a pause.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

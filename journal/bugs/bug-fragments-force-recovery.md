@@ -38,3 +38,12 @@ and so did one trial with a real socket of 32 MiB, which is not a test because i
 | Waiting for that peer alone, instead of a recovery | A correct peer closes a connection that it cannot write to, and the attacker closes its own too. Messages may then be lost, which is what the 66 s are for |
 
 So only something in front of the reassembly can remove the third risk. The nftables table in [the manual](../../docs/network.md#barriers-and-stalls) did: no byte of those segments arrived. Only its IPv4 rule was tried. The node cannot install it without privileges.
+
+## The rule is shipped
+
+The service files did not install that table, so a host that followed the manual's commands was exposed. `vatrena.service` now starts `vatrena-firewall.service`, which loads `deploy/vatrena.nft`. The node itself gets no privilege, and starts without the table too.
+
+The rule covers all of the host's TCP, since a dialed connection has whichever port the peer has published. Its IPv6 part now lists the headers that can precede TCP, so that fragmented ICMPv6 and tunnels pass.
+In a network namespace, a TCP segment in two fragments was reassembled without the table and not with it, for IPv4 and IPv6. Fragmented UDP and an ordinary TCP transfer passed. The unit was checked with `systemd-analyze verify`, but has not run under systemd.
+
+**Cost.** TCP across a router that clears the don't-fragment bit and fragments stops working on that host. The expected failures stay, since a host can lack the table.
