@@ -19,3 +19,18 @@ Nor can a validator take its own signature in the certificate for proof that its
 
 **Open.** The chain still forks if the validator whose store has the blocks is down, or that store takes over `startup_timeout_ms` to answer. The other two then have the inputs of a run with one crashed validator and one store outage, in which they must start.
 That takes over f faults. The expected failure is `old_disk_whose_store_is_down_does_not_fork_beside_a_lagging_peer`.
+
+## A second attempt
+
+Call the validator whose store is down a, the lagging one c, and the third b. Cut the run at the moment of the old copies, and let b crash and a's store fail right there. That run has one fault, so P9 requires a and c to start.
+Their disks, messages and store errors equal those of the forking run, and only the wall clock is later, as after any outage. So no rule on these inputs passes the test and keeps P9.
+
+| Further input or rule | Why not |
+|---|---|
+| Wait for the store, or for b | One crash and one store outage then halt the network at a restart. [That halt](bug-one-store-outage-stops-network.md) takes one fault, and the fork takes three |
+| Wait longer than `startup_timeout_ms` | It covers a slower store of b, but not a b that is down, and prolongs that halt by as much |
+| Read b's store from a or c | They have no credential for it, and a Byzantine b controls it. Its outage would leave the same two runs |
+| Record the inode and the birth time of the write-ahead log | That detects a restore of files, but not of a volume's snapshot. It also takes a move to another volume for a lost disk |
+| A monotonic counter in a hardware token | It would distinguish the runs, but few hosts have one, and it would be written with each sync |
+
+Nothing was changed.
