@@ -8,8 +8,23 @@
 
 **Fix.** The idle timeout counts anew after a stall that interrupts the input. The rule of version 3 is removed, since it turned every wrong verdict of absence into a way to fork.
 
-**Limit.** By a reading of the code, a suspension that ends within one retransmission timeout of 20Δ can still close the connection. A recovery does not wait for an absent peer, which forked 0.6.0 too in this case.
-
 **Test.** `idle_timeout_counts_from_the_end_of_an_interrupting_stall` in crates/network/tests/mesh/barrier.rs, and `an_absent_peer_makes_up_for_no_current_answer` in crates/consensus/tests/rules/recovery.rs.
 
 **Cost.** An earlier crash no longer ends [the halt under recurring stalls](bug-repeated-stalls-renew-dead-peer.md), as in 0.6.0. A resumed node finds a dead connection up to 20Δ later.
+
+## Second fix
+
+The first fix removed one reason for which a correct peer closes a connection, and kept the assumption that it has none. By a reading of the code there were three more, after which a recovery did not wait for that peer. 0.6.0 has them too.
+
+| The correct peer closes the connection, since | Now |
+|---|---|
+| Its suspension ended within one retransmission timeout of 20Δ, and its idle timeout expired | A closure makes a peer absent only if its link was timely. A peer that gets no input echoes no probe |
+| It was suspended at the end of its handshake, which timed out | The same, since that link was never measured |
+| Its send queue overflowed | The link is timely then, so the rule is at the peer that closes it: f + 1 current answers do not replace that of the other side |
+
+The last measurement is stale after an own stall, so a closure within Δ of a short stall proves nothing either.
+Never taking a closure for a crash would be simpler. But for 66 s after every crash, each recovery would then take 6 or 66 s.
+
+**Tests.** `a_peer_that_closes_an_untimely_connection_is_awaited`, `a_peer_that_closes_its_connection_during_an_own_short_stall_is_awaited` and `current_answers_do_not_replace_that_of_a_peer_whose_queue_has_overflowed` in `crates/consensus/tests/rules/short_stalls.rs`.
+
+**Cost.** A peer that is killed while it hangs, or while its round trip exceeds 2Δ, counts as silent instead of crashed. After an overflow, a recovery waits 66 s instead of 6 for that peer.

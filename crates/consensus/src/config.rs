@@ -211,6 +211,17 @@ impl Settings {
         self.startup_timeout + self.long_stall
     }
 
+    /// Returns the shortest stall that S does not cover as part of a reconnection (S4).
+    pub fn get_min_stall(&self) -> Duration {
+        self.long_stall / 10
+    }
+
+    /// Returns the time that contains S in which two validators both run, unless the stalls of one add up to
+    /// `long_stall` within it (S4).
+    pub fn get_stall_window(&self) -> Duration {
+        self.startup_timeout + 2 * self.long_stall
+    }
+
     /// Returns the longest wait for the input of a connection that seems open (S4). If the peer has closed it and
     /// was then suspended, only the driver's idle timeout shows that, after twice `long_stall`.
     pub fn get_max_drain_time(&self) -> Duration {

@@ -28,8 +28,8 @@ pub enum Input {
     /// A control connection to the peer was established or replaced.
     Connected(ValidatorIndex),
     Disconnected(ValidatorIndex),
-    /// Follows [`Self::Disconnected`] if the peer's host ended the connection, which shows that the
-    /// peer is not merely stalled.
+    /// Follows [`Self::Disconnected`] if the peer's host ended the connection. If the link was timely,
+    /// that shows that the peer is not merely stalled.
     ClosedByPeer(ValidatorIndex),
     /// The latest round trip to `peer`, or `None` if a probe is overdue. A link is timely while its
     /// round trip is at most 2Δ; after a long time without timely links to a quorum, no vote is cast
@@ -42,6 +42,8 @@ pub enum Input {
     Tick,
     /// Peers may have been unable to send to this validator, because it did not read (S4).
     InputInterrupted,
+    /// The driver is closing the connection to the peer, since its send queue is full (S5). That is an interruption too.
+    OutputOverflowed(ValidatorIndex),
     /// Every message that had reached this host by `started_at` has been handled. At that time,
     /// every urgent message before the token was in the kernel, or its connection was closed.
     BarrierPassed {

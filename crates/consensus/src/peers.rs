@@ -87,6 +87,7 @@ struct Peer {
     /// From then on, a disconnected peer is faulty even if it is only stalled.
     absent_at: Duration,
     disconnected_at: Duration,
+    was_timely_at_disconnection: bool,
     /// Whether a message has arrived since the last connection opened. Only then does the peer know of it.
     has_used_connection: bool,
     muted_until: Duration,
@@ -158,6 +159,10 @@ impl Peers {
 
     pub fn get_disconnection_time(&self, peer: ValidatorIndex) -> Duration {
         self.peers[peer].disconnected_at
+    }
+
+    pub fn was_timely_at_disconnection(&self, peer: ValidatorIndex) -> bool {
+        self.peers[peer].was_timely_at_disconnection
     }
 
     pub fn were_heard_since(&self, peers: ValidatorSet, time: Duration) -> bool {
@@ -250,6 +255,7 @@ impl Peers {
     pub fn mark_disconnected(&mut self, peer: ValidatorIndex, now: Duration) {
         self.get_peer(peer).absent_at = now + self.settings.get_absence_timeout();
         self.get_peer(peer).disconnected_at = now;
+        self.get_peer(peer).was_timely_at_disconnection = self.timely.contains(peer);
         self.connected.remove(peer);
         self.record_phase(peer, Phase::Starting);
         self.record_round_trip(peer, None);

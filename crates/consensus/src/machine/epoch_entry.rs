@@ -70,6 +70,7 @@ impl Consensus {
         next.history.handover_height = self.history.handover_height;
         next.back_off = self.back_off.clone();
         next.disk_check = self.disk_check;
+        next.short_stalls = self.short_stalls.clone();
         if let Some(certificate) = (self.stored_certificate.clone()).filter(|_| self.is_starting())
         {
             next.publish_stored_certificate(certificate);
@@ -123,6 +124,9 @@ impl Consensus {
         if let Some(recovery) = &mut next.recovery {
             recovery.set_lost_peers(lost_peers.intersect(&unchanged_voters));
             recovery.overflowed_peers = overflowed_peers;
+            if let Some(earlier) = &self.recovery {
+                recovery.dropped_peers = earlier.dropped_peers.intersect(&unchanged_voters);
+            }
             recovery.follows_entry = !self.is_starting()
                 || (self.recovery.as_ref()).is_some_and(|earlier| earlier.follows_entry);
         }

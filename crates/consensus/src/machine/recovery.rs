@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use vatrena_types::{CommitCertificate, ValidatorIndex, ValidatorSet};
 
-use super::{Consensus, epoch_entry::precedes_round};
+use super::{Consensus, epoch_entry::precedes_round, short_stalls::ShortStalls};
 use crate::{
     BarrierToken, BlameReason, DiskCheck, Event, Message, StateSource, Urgency, WalRecord,
     config::RemovedRule,
@@ -23,7 +23,9 @@ pub(super) struct Recovery {
     pub nonce: u64,
     started_at: Duration,
     /// Since then, no own stalls have kept a running peer from reconnecting.
-    reachable_since: Duration,
+    pub reachable_since: Duration,
+    /// The total length of the [`ShortStalls`] since `started_at`.
+    pub stalled_time: Duration,
     /// By then, a connection that is still open has delivered what waited in its sender's kernel.
     drained_at: Duration,
     next_request_at: Duration,
@@ -34,6 +36,8 @@ pub(super) struct Recovery {
     /// The expected peers whose messages were lost before a running validator entered the epoch, or since. It was
     /// correct meanwhile, so its start-up waits for them as S4 does.
     lost_peers: ValidatorSet,
+    /// The peers whose connections this validator has closed although they were running.
+    pub dropped_peers: ValidatorSet,
     /// The peers of whose echoes before the entry into the epoch only the highest was kept.
     pub overflowed_peers: ValidatorSet,
     responders: ValidatorSet,
@@ -55,11 +59,13 @@ impl Recovery {
             nonce,
             started_at: now,
             reachable_since: now,
+            stalled_time: Duration::ZERO,
             drained_at: now,
             next_request_at: Duration::ZERO,
             expected_peers,
             intact_peers: ValidatorSet::default(),
             lost_peers: ValidatorSet::default(),
+            dropped_peers: ValidatorSet::default(),
             overflowed_peers: ValidatorSet::default(),
             responders: ValidatorSet::default(),
             stored_responders: ValidatorSet::default(),
@@ -173,20 +179,14 @@ impl Consensus {
         let stall = self.clock.sum_recent_stalls(recent_start) + suspension;
         let drain_time = (4 * settings.delta + 4 * stall).min(settings.get_max_drain_time());
         let expected_peers = self.peers.renew_presence(interrupted_at, now);
+        self.short_stalls = ShortStalls::default();
         self.restart_recovery(interrupted_at, expected_peers, drain_time);
     }
 
-    /// S4: stalls that are each too short for an interruption can together keep a running peer from reconnecting, so
-    /// the silence of a peer counts anew after them. `previous_time` is that of the previous input.
-    pub(super) fn renew_presence_after_stalls(&mut self, previous_time: Duration) {
-        let (clock, window) = (&self.clock, self.settings.startup_timeout);
-        if !clock.get_stalled_time(previous_time).is_zero()
-            && clock.get_stalled_time(clock.now.saturating_sub(window)) >= window / 2
-        {
-            self.peers.renew_presence(previous_time, clock.now);
-            if let Some(recovery) = &mut self.recovery {
-                recovery.reachable_since = clock.now;
-            }
+    /// S4: `peer` may take the closed connection for a crash, and then waits for this validator in no recovery.
+    pub(super) fn handle_output_overflow(&mut self, peer: ValidatorIndex) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.dropped_peers.insert(peer);
         }
     }
 
@@ -200,7 +200,7 @@ impl Consensus {
         // Of three validators, a stalled one has no third correct peer whose answer could end its recovery (Lemma 6).
         let departure_time = match self.committee.get_voters().len() {
             3 if self.committee.has_version_3() => Duration::ZERO,
-            _ => self.settings.get_reconnection_timeout(),
+            _ => self.settings.get_stall_window(),
         };
         (self.peers).classify_departed_peers(interrupted_at, departure_time);
         self.nonce = self.nonce.wrapping_add(1);
@@ -219,6 +219,7 @@ impl Consensus {
                 false => earlier.lost_peers,
             };
             recovery.overflowed_peers = earlier.overflowed_peers;
+            recovery.dropped_peers = earlier.dropped_peers.subtract(&earlier.responders);
             // An input backlog interrupts repeatedly. Answers would add to it, and each interruption
             // invalidates them.
             if earlier.follows_interruption {
@@ -278,12 +279,12 @@ impl Consensus {
                 true => recovery.drained_at,
                 false => recovery.started_at + settings.get_max_drain_time(),
             }
-        } else if has_correct_answer
+        } else if (has_correct_answer && recovery.responders.contains_all(&recovery.dropped_peers))
             || lacks_only_stalled_peers
             || settings.is_removed(RemovedRule::StallTimeout)
         {
             // A missing peer that is correct is in a long stall by then, and will recover as well.
-            recovery.started_at + settings.get_reconnection_timeout()
+            recovery.started_at + settings.get_reconnection_timeout() + recovery.stalled_time
         } else {
             recovery.reachable_since + settings.get_absence_timeout()
         })

@@ -389,6 +389,7 @@ fn peer_that_an_earlier_recovery_has_missed_does_not_prolong_startup() {
     subject.apply_input(Input::Disconnected(missing_peer));
     receive_answers(&mut subject, 5, 1);
     subject.advance_time(6_000);
+    subject.connect_peers();
     for peer in subject.list_peers().split_off(3) {
         subject.apply_input(Input::Disconnected(peer));
         subject.apply_input(Input::ClosedByPeer(peer));

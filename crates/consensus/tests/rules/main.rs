@@ -7,6 +7,7 @@ mod epochs;
 mod monitoring;
 mod read_index;
 mod recovery;
+mod short_stalls;
 mod stalls;
 mod subject;
 mod view_change;

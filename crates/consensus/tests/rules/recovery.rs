@@ -18,7 +18,7 @@ fn measure_wait_s(subject: &mut Subject, is_expected: fn(&Event) -> bool) -> Opt
     })
 }
 
-fn measure_recovery_s(subject: &mut Subject) -> Option<u64> {
+pub fn measure_recovery_s(subject: &mut Subject) -> Option<u64> {
     measure_wait_s(subject, |event| *event == Event::RecoveryFinished)
 }
 
@@ -33,7 +33,7 @@ fn receive_answers(subject: &mut Subject, peer_count: usize, source: StateSource
 }
 
 /// Closes the connections of the last three peers.
-fn disconnect_peers(subject: &mut Subject, is_by_peer: bool) {
+pub fn disconnect_peers(subject: &mut Subject, is_by_peer: bool) {
     for &peer in &subject.list_peers()[3..] {
         subject.apply_input(Input::Disconnected(peer));
         if is_by_peer {
@@ -64,59 +64,8 @@ fn a_recovery_waits_for_peers_that_fell_silent_before_it_but_not_for_crashed_one
     }
 }
 
-fn apply_short_stalls(subject: &mut Subject, stall_count: usize) {
-    for _ in 0..stall_count {
-        subject.skip_time(700);
-        subject.apply_input(Input::Tick);
-    }
-}
-
-#[test]
-fn short_stalls_that_may_have_prevented_a_reconnection_restart_the_longest_wait() {
-    let mut subject = interrupt_after_downtime(0);
-    receive_answers(&mut subject, 3, StateSource::Current);
-    subject.advance_time(58_000);
-    apply_short_stalls(&mut subject, 8);
-    assert_eq!(measure_recovery_s(&mut subject), Some(66));
-}
-
-/// The peers may have run during the own stalls, of which none is an interruption, and then have stalled again.
-#[test]
-fn short_stalls_that_may_have_prevented_a_reconnection_restart_the_silence_of_a_peer() {
-    for (silence_ms, stall_count, expected_s) in [(58_000, 8, 66), (58_000, 2, 0), (67_000, 8, 0)] {
-        let (mut subject, _) = propose_first_block();
-        disconnect_peers(&mut subject, false);
-        subject.advance_time(silence_ms);
-        apply_short_stalls(&mut subject, stall_count);
-        subject.advance_time(10_000);
-        subject.apply_input(Input::InputInterrupted);
-        receive_answers(&mut subject, 3, StateSource::Stored);
-        assert_eq!(
-            measure_recovery_s(&mut subject),
-            Some(expected_s),
-            "silence_ms = {silence_ms}, stall_count = {stall_count}"
-        );
-    }
-}
-
-/// The model gives a peer all of `startup_timeout_ms` to reconnect, so stalls that cover less than half of it can
-/// hide a correct one too.
-#[test]
-#[should_panic(expected = "the peers count as absent")]
-fn stalls_of_under_half_the_reconnection_time_restart_the_silence_of_a_peer() {
-    let (mut subject, _) = propose_first_block();
-    disconnect_peers(&mut subject, false);
-    subject.advance_time(58_000);
-    apply_short_stalls(&mut subject, 3);
-    subject.advance_time(10_000);
-    subject.apply_input(Input::InputInterrupted);
-    receive_answers(&mut subject, 3, StateSource::Stored);
-    let recovery_s = measure_recovery_s(&mut subject);
-    assert_eq!(recovery_s, Some(66), "the peers count as absent");
-}
-
 /// Returns a validator whose last three peers were disconnected for `downtime_ms` before an interruption.
-fn interrupt_after_downtime(downtime_ms: u64) -> Subject {
+pub fn interrupt_after_downtime(downtime_ms: u64) -> Subject {
     let (mut subject, _) = propose_first_block();
     disconnect_peers(&mut subject, false);
     subject.advance_time(downtime_ms);
@@ -127,9 +76,9 @@ fn interrupt_after_downtime(downtime_ms: u64) -> Subject {
 #[test]
 fn f_current_answers_end_a_recovery_early_if_the_other_peers_had_the_time_to_reconnect() {
     for (downtime_ms, source, expected_s) in [
-        (5_750, StateSource::Current, 5),
-        (5_749, StateSource::Current, 66),
-        (5_750, StateSource::Stored, 66),
+        (6_500, StateSource::Current, 5),
+        (6_499, StateSource::Current, 66),
+        (6_500, StateSource::Stored, 66),
     ] {
         let mut subject = interrupt_after_downtime(downtime_ms);
         receive_answers(&mut subject, 3, source);

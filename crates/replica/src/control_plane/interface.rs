@@ -22,6 +22,8 @@ pub enum ControlEvent {
     BarrierPassed(u64),
     /// Peers may have been unable to send, because this host did not read.
     InputInterrupted,
+    /// The plane has closed the connection to the peer, whose send queue was full. Only the plane creates this event.
+    OutputOverflowed(ValidatorIndex),
     Synced(SyncToken),
     Input(ControlInput),
     /// Follows the [`Self::Disconnected`] of each connection that the change has closed, and precedes every other

@@ -1,0 +1,203 @@
+//! When a closed connection proves that its peer is faulty or recovering (S4).
+
+use vatrena_consensus::{Action, Event, Input, Message, StateSource};
+
+use crate::{
+    recovery::{disconnect_peers, interrupt_after_downtime, measure_recovery_s},
+    subject::Subject,
+    voting::propose_first_block,
+};
+
+/// Each stall is below `long_stall`, which is 750 ms.
+fn apply_stalls(subject: &mut Subject, stall_count: usize, stall_ms: u64) {
+    for _ in 0..stall_count {
+        subject.skip_time(stall_ms);
+        subject.apply_input(Input::Tick);
+    }
+}
+
+/// Answers the current recovery, which may be any of the first eight.
+fn receive_answers(subject: &mut Subject, peer_count: usize, source: StateSource) {
+    subject.actions.clear();
+    for nonce in 1..=8 {
+        subject.receive_from_peers(peer_count, &Message::StateEnd { nonce, source });
+    }
+}
+
+/// Returns the duration of a recovery that only the first three peers answer.
+fn measure_next_recovery_s(subject: &mut Subject) -> Option<u64> {
+    subject.apply_input(Input::InputInterrupted);
+    receive_answers(subject, 3, StateSource::Stored);
+    measure_recovery_s(subject)
+}
+
+fn has_started_recovery(subject: &Subject) -> bool {
+    (subject.actions).contains(&Action::Report(Event::RecoveryStarted))
+}
+
+#[test]
+fn short_stalls_that_may_have_prevented_a_reconnection_restart_the_longest_wait() {
+    for (stall_count, stall_ms, expected_s) in [(8, 700, 66), (1, 130, 66), (1, 40, 7)] {
+        let mut subject = interrupt_after_downtime(0);
+        receive_answers(&mut subject, 3, StateSource::Current);
+        subject.advance_time(58_000);
+        apply_stalls(&mut subject, stall_count, stall_ms);
+        receive_answers(&mut subject, 3, StateSource::Current);
+        assert_eq!(
+            measure_recovery_s(&mut subject),
+            Some(expected_s),
+            "stall_count = {stall_count}, stall_ms = {stall_ms}"
+        );
+    }
+}
+
+/// Returns the duration of a recovery that begins 10 s after own stalls, before which three peers were silent.
+fn measure_recovery_after_stalls_s(
+    silence_ms: u64,
+    stall_count: usize,
+    stall_ms: u64,
+) -> Option<u64> {
+    let (mut subject, _) = propose_first_block();
+    disconnect_peers(&mut subject, false);
+    subject.advance_time(silence_ms);
+    apply_stalls(&mut subject, stall_count, stall_ms);
+    subject.advance_time(10_000);
+    measure_next_recovery_s(&mut subject)
+}
+
+/// The peers may have run during the own stalls, and then have stalled again.
+#[test]
+fn short_stalls_that_may_have_prevented_a_reconnection_restart_the_silence_of_a_peer() {
+    assert_eq!(measure_recovery_after_stalls_s(58_000, 8, 700), Some(66));
+    assert_eq!(measure_recovery_after_stalls_s(67_000, 8, 700), Some(0));
+}
+
+/// The model gives a peer all of `startup_timeout_ms` to reconnect, so one stall of 130 ms can hide a correct one.
+#[test]
+fn stalls_of_under_half_the_reconnection_time_restart_the_silence_of_a_peer() {
+    for (stall_count, stall_ms, expected_s) in [(3, 700, 66), (1, 130, 66), (3, 40, 0)] {
+        assert_eq!(
+            measure_recovery_after_stalls_s(58_000, stall_count, stall_ms),
+            Some(expected_s),
+            "stall_count = {stall_count}, stall_ms = {stall_ms}"
+        );
+    }
+}
+
+/// A disconnected peer may meanwhile have ended its recovery with f + 1 current answers, and signed.
+#[test]
+fn stalls_that_add_up_to_a_long_one_interrupt_while_a_correct_peer_may_be_reconnecting() {
+    for (is_closed_by_peer, interval_ms, is_interrupted) in [
+        (Some(false), 6_000, true),
+        (Some(false), 6_100, false),
+        (Some(true), 1_000, false),
+        (None, 1_000, false),
+    ] {
+        let (mut subject, _) = propose_first_block();
+        if let Some(is_by_peer) = is_closed_by_peer {
+            disconnect_peers(&mut subject, is_by_peer);
+        }
+        apply_stalls(&mut subject, 1, 400);
+        subject.advance_time(interval_ms);
+        assert!(!has_started_recovery(&subject));
+        apply_stalls(&mut subject, 1, 400);
+        assert_eq!(
+            has_started_recovery(&subject),
+            is_interrupted,
+            "is_closed_by_peer = {is_closed_by_peer:?}, interval_ms = {interval_ms}"
+        );
+    }
+}
+
+#[test]
+fn an_own_stall_extends_the_time_in_which_a_running_peer_may_reconnect() {
+    let mut subject = interrupt_after_downtime(0);
+    receive_answers(&mut subject, 3, StateSource::Current);
+    let peer = subject.list_peers()[3];
+    subject.apply_input(Input::Connected(peer));
+    receive_answers(&mut subject, 4, StateSource::Current);
+    apply_stalls(&mut subject, 1, 700);
+    subject.advance_time(5_750);
+    assert!(subject.machine.get_status().is_recovering);
+    subject.advance_time(200);
+    assert!(!subject.machine.get_status().is_recovering);
+}
+
+/// A correct peer closes the connection if its suspended host has dropped the input until the idle timeout.
+#[test]
+fn a_peer_that_closes_an_untimely_connection_is_awaited() {
+    for (is_timely, expected_s) in [(true, 0), (false, 66)] {
+        let (mut subject, _) = propose_first_block();
+        for &peer in subject.list_peers()[3..].iter().filter(|_| !is_timely) {
+            let round_trip = None;
+            subject.apply_input(Input::LinkMeasured { peer, round_trip });
+        }
+        disconnect_peers(&mut subject, true);
+        assert_eq!(measure_next_recovery_s(&mut subject), Some(expected_s));
+    }
+}
+
+/// The probes may have become overdue during the stall.
+#[test]
+fn a_peer_that_closes_its_connection_during_an_own_short_stall_is_awaited() {
+    for (delay_ms, expected_s) in [(0, 66), (50, 0)] {
+        let (mut subject, _) = propose_first_block();
+        apply_stalls(&mut subject, 1, 700);
+        subject.advance_time(delay_ms);
+        disconnect_peers(&mut subject, true);
+        assert_eq!(measure_next_recovery_s(&mut subject), Some(expected_s));
+    }
+}
+
+/// The peer takes the closed connection for a crash, so its own recovery would not wait for this validator.
+#[test]
+fn current_answers_do_not_replace_that_of_a_peer_whose_queue_has_overflowed() {
+    for (overflowed_index, expected_s) in [(5, 66), (0, 5)] {
+        let (mut subject, _) = propose_first_block();
+        let peers = subject.list_peers();
+        subject.apply_input(Input::OutputOverflowed(peers[overflowed_index]));
+        subject.apply_input(Input::Disconnected(peers[5]));
+        subject.apply_input(Input::InputInterrupted);
+        receive_answers(&mut subject, 5, StateSource::Current);
+        assert_eq!(measure_recovery_s(&mut subject), Some(expected_s));
+    }
+}
+
+#[test]
+fn a_peer_that_reconnects_repeatedly_does_not_restart_the_longest_wait() {
+    let mut subject = interrupt_after_downtime(0);
+    receive_answers(&mut subject, 3, StateSource::Current);
+    let peer = subject.list_peers()[5];
+    for _ in 0..60 {
+        subject.apply_input(Input::Connected(peer));
+        subject.advance_time(1_000);
+        subject.apply_input(Input::Disconnected(peer));
+        subject.apply_input(Input::ClosedByPeer(peer));
+    }
+    assert_eq!(measure_recovery_s(&mut subject), Some(6));
+}
+
+/// Returns whether a recovery with f current answers ends within 120 s, during which the validator stalls every 10 s.
+fn recovers_between_short_stalls(mut subject: Subject) -> bool {
+    receive_answers(&mut subject, 3, StateSource::Current);
+    (0..12).any(|_| {
+        apply_stalls(&mut subject, 1, 130);
+        subject.advance_time(10_000);
+        !subject.machine.get_status().is_recovering
+    })
+}
+
+#[test]
+fn short_stalls_do_not_halt_a_network_whose_peers_fell_silent_before_an_interruption() {
+    assert!(recovers_between_short_stalls(interrupt_after_downtime(
+        7_000
+    )));
+}
+
+/// The peers may have committed a block during the interruption, and may run only for S around each later stall.
+#[test]
+#[should_panic(expected = "the recovery did not end")]
+fn short_stalls_do_not_halt_a_network_whose_peer_fell_silent_during_an_interruption() {
+    let has_recovered = recovers_between_short_stalls(interrupt_after_downtime(0));
+    assert!(has_recovered, "the recovery did not end within 120 s");
+}
