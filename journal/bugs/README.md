@@ -784,6 +784,7 @@ See [the lease](../freshness-lease.md).
 - [A validator on a slow link stayed half a minute behind](bug-slow-link-never-catches-up.md)
 - [An honest minority with slow links throttles the ledger](bug-slow-minority-throttles-ledger.md)
 - [With under 8 validators and f down, commits waited for a catch-up](bug-small-committee-waits-for-catch-up.md)
+- [After a crash, the remaining lanes refused payments before the ledger's settlement window was full](bug-crashed-lanes-keep-their-settlement-windows.md)
 - [After one outage, distant correct validators hold the starvation share at its minimum](bug-starvation-share-never-recovers.md)
 - [A validator that reads slowly fetches what waits in its own sockets, and never catches up](bug-slow-reader-fetches-its-own-backlog.md)
 - [On a slow disk, a catch-up makes a validator discard its pushes](bug-catch-up-displaces-pushes-on-slow-disk.md)

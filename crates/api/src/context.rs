@@ -7,7 +7,10 @@ use vatrena_replica::Membership;
 use vatrena_runtime::{
     QueueReceiver, SharedWatch, Supervisor, WatchReader,
     stages::StageLatencies,
-    watch::{BulkRoundTripMicros, ConnectedValidatorCount, ExecutedHeight, FinalizedHeight},
+    watch::{
+        AssembledBytes, BulkRoundTripMicros, ConnectedValidatorCount, ExecutedHeight,
+        FinalizedHeight,
+    },
 };
 use vatrena_storage::FinalizedLog;
 use vatrena_types::FinalizedBlock;
@@ -50,6 +53,7 @@ pub struct ApiContext {
     pub executed_height: WatchReader<ExecutedHeight>,
     pub connected_count: WatchReader<ConnectedValidatorCount>,
     pub bulk_round_trip: WatchReader<BulkRoundTripMicros>,
+    pub assembled_bytes: WatchReader<AssembledBytes>,
     pub stages: Arc<StageLatencies>,
     pub metrics: Arc<ApiMetrics>,
     /// Supplies every field but `has_complete_log`, `is_caught_up` and `lacks_disk_space`.

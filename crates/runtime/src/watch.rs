@@ -21,6 +21,10 @@ pub struct IsFinalityRestored(pub bool);
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ExecutedHeight(pub Height);
 
+/// The bytes of the blocks that the node has assembled since its start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct AssembledBytes(pub u64);
+
 /// The validators to which the node has a bulk connection, and the node itself if it is one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ConnectedValidatorCount(pub usize);

@@ -7,7 +7,10 @@ mod pipeline;
 use std::time::Duration;
 
 use pipeline::{Behavior, Pipeline};
-use vatrena_load_control::simulation::{LoadReport, OfferedLoad, SimulatedClients, TICK};
+use vatrena_load_control::{
+    TARGET_SETTLEMENT_DELAY,
+    simulation::{LoadReport, OfferedLoad, SimulatedClients, TICK},
+};
 
 /// Payments a second. Each client group then sees about as many as a load process of the main workload.
 const CAPACITY: f64 = 10_000.0;
@@ -311,4 +314,34 @@ fn admission_follows_the_slowest_executor_of_the_quorum() {
 fn validators_that_are_all_short_of_cpu_time_keep_their_executors_busy() {
     let lag = check_slow_execution(true);
     assert!(lag <= Duration::from_secs(2), "{lag:?}");
+}
+
+/// Crashes two of five validators, which have half of the clients.
+fn crash_two_validators(pipeline: &mut Pipeline) {
+    pipeline.set_behavior(0, Behavior::Crashed);
+    pipeline.set_behavior(4, Behavior::Crashed);
+}
+
+#[test]
+fn lanes_that_take_over_clients_admit_the_load_while_settlement_pauses_for_the_target_delay() {
+    let scenario = create_scenario(5, vec![0.4; FAULT_RUN_S]);
+    let report = scenario.run_loop("crash and catch-up", |pipeline, now| {
+        crash_two_validators(pipeline);
+        pipeline.settlement_paused_until = now + TARGET_SETTLEMENT_DELAY;
+    });
+    let p99_ms = report.get_commit_p99_ms(FAULT_TIME_S + 1..FAULT_RUN_S);
+    assert!(p99_ms <= 500, "the commit p99 is {p99_ms} ms");
+}
+
+#[test]
+fn lanes_that_take_over_clients_follow_the_slowest_executor_of_the_quorum() {
+    let scenario = create_scenario(5, vec![0.6; 40]);
+    let (_, pipeline) = scenario.run_pipeline("crash and slow execution", |pipeline, _| {
+        crash_two_validators(pipeline);
+        pipeline.execution_rate = 0.3 * CAPACITY;
+    });
+    let lag = pipeline.max_settlement_lag;
+    println!("longest settlement lag: {lag:?}");
+    // The lease at this Δ.
+    assert!(lag < Duration::from_secs(8), "{lag:?}");
 }

@@ -20,7 +20,7 @@ use vatrena_replica::{
 use vatrena_runtime::{
     QueueSender, SharedWatch,
     stages::Stage,
-    watch::{BulkRoundTripMicros, ConnectedValidatorCount},
+    watch::{AssembledBytes, BulkRoundTripMicros, ConnectedValidatorCount},
 };
 use vatrena_storage::{BatchWriter, LocalSegmentMeter, Location, TierReport};
 use vatrena_types::{BlockHeader, MemberStatus, PeerIndex, SignedBatchHeader};
@@ -432,6 +432,7 @@ impl Driver {
                 .add(header.transaction_count.into());
             status.assembled_bytes.add(header.size_bytes.into());
         }
+        (self.watches.assembled_bytes).set_value(AssembledBytes(status.assembled_bytes.get()));
         let counts = batches
             .iter()
             .map(|(signed, _)| u64::from(signed.header.transaction_count));

@@ -22,7 +22,7 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{
     QueueReceiver, QueueSender, SharedWatch, Supervisor, WatchWriter,
-    watch::{BulkRoundTripMicros, ConnectedValidatorCount},
+    watch::{AssembledBytes, BulkRoundTripMicros, ConnectedValidatorCount},
 };
 use vatrena_storage::FinalizedLog;
 use vatrena_types::{Batch, Committee};
@@ -61,6 +61,7 @@ pub(crate) struct BulkQueues {
 }
 
 pub(crate) struct BulkWatches {
+    pub assembled_bytes: WatchWriter<AssembledBytes>,
     pub connected_count: WatchWriter<ConnectedValidatorCount>,
     pub round_trip: WatchWriter<BulkRoundTripMicros>,
     pub usage: UsageMeter,
