@@ -722,7 +722,7 @@ See [the lease](../freshness-lease.md).
 - [A peer could make a node read large result records for free](bug-uncharged-record-reads.md)
 - [An idle connection made a node hold 20 MiB, outside `api_buffer_mib`](bug-unread-frames-memory.md)
 - [One member's unread responses closed other members' busy streams](bug-unread-responses-close-other-members.md)
-- [A validator with a slow disk fetches bursts beyond the limit of its queue](bug-fetch-bursts-exceed-disk-queue.md)
+- [A validator with a slow disk fetched bursts beyond the limit of its queue](bug-fetch-bursts-exceed-disk-queue.md)
 
 ## A timeout, a rate or a protocol rule did not cover slow or Byzantine peers
 

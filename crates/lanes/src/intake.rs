@@ -133,9 +133,11 @@ impl Intake {
 
     /// Returns whether the verifiers and the disk have room for further fetched batches. Those must not
     /// lengthen the queue until pushes are discarded, and pushes must not displace them entirely.
-    pub fn has_ordered_room(&self) -> bool {
-        self.ordered_bytes < ORDERED_RESERVE_BYTES
-            || self.ordered_bytes + self.unordered_bytes < SHARED_PIPELINE_BYTES / 2
+    /// `requested_bytes` count as if they had arrived.
+    pub fn has_ordered_room(&self, requested_bytes: usize) -> bool {
+        let ordered_bytes = self.ordered_bytes + requested_bytes;
+        ordered_bytes < ORDERED_RESERVE_BYTES
+            || ordered_bytes + self.unordered_bytes < SHARED_PIPELINE_BYTES / 2
     }
 
     pub fn is_banned(&self, now: Duration, sender: Sender, lane: ValidatorIndex) -> bool {

@@ -299,6 +299,23 @@ fn run_with_false_starvation(load: &mut Load, duration_s: u64) {
     }
 }
 
+/// A known issue: a holder cannot tell such validators from correct ones whose batches are withheld.
+#[test]
+#[should_panic(expected = "false starvation leaves")]
+fn f_validators_that_imitate_starvation_do_not_slow_the_ledger() {
+    let mut load = Load::with_link(7, 12.5e6, 0, |_, _| 10);
+    (load.honest_count, load.cluster.muted_count) = (4, 3);
+    load.cluster.set_false_height(Height(0));
+    (load.owners[..4].iter_mut()).for_each(|owner| owner.bytes_per_second = 0.75e6);
+    load.own_quota_bytes = 1_000_000;
+    let share = measure_ordered_share(&mut load, |load| load.run_for_ms(10_000));
+    assert!(share > 0.9, "false heights alone leave {share} of the load");
+
+    run_with_false_starvation(&mut load, 10);
+    let share = measure_ordered_share(&mut load, |load| run_with_false_starvation(load, 10));
+    assert!(share > 0.9, "false starvation leaves {share} of the load");
+}
+
 #[test]
 fn rate_under_attack_returns_after_a_correct_validator_has_caught_up() {
     const LAGGING: usize = 4;

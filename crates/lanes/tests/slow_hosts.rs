@@ -88,9 +88,7 @@ fn owner_that_pauses_its_reading_takes_no_peer_for_silent() {
     assert_eq!(fetched_bytes.sum::<u64>(), 0);
 }
 
-/// A known issue: the limit on the disk's queue does not count the requests in flight.
 #[test]
-#[should_panic(expected = "bytes were fetched in one second")]
 fn validator_with_a_fast_link_fetches_no_more_than_the_queue_of_its_slow_disk_admits() {
     // The queue's 32 MiB, one second of the disk, and one range of 4 MB.
     const MAX_BURST_BYTES: u64 = 40_000_000;

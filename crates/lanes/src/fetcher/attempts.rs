@@ -256,8 +256,8 @@ impl Fetcher {
         };
         let batch_bytes =
             (self.pacer.get_batch_bytes(attempt.id.lane)).max(self.pacer.min_batch_bytes);
-        let refund_bytes = (attempt.charged_bytes).saturating_sub(declined_count * batch_bytes);
-        self.pacer.refund_estimate(now, attempt.pace, refund_bytes);
+        let declined_bytes = declined_count * batch_bytes;
+        (self.pacer).refund_estimate(now, attempt.pace, attempt.charged_bytes, declined_bytes);
         let is_awaited = (self.requests.get(&attempt.id))
             .is_some_and(|request| request.tickets.contains(&ticket));
         match ending {

@@ -2,6 +2,10 @@
 //!
 //! Rate control can leave [`crate::Priority::CatchUp`] a quarter of the live rate, which is less than a
 //! validator may miss of the new batches. So a part of a catch-up is requested at the priority of those.
+//!
+//! A disk can be far slower than the link. So the unanswered requests for old blocks count toward the limit
+//! of its queue, except for what it stores while they are answered. Until that queue has been full, the disk
+//! is assumed to be as fast as the link, so that a distant validator needs no slow start.
 
 use std::time::Duration;
 
@@ -22,6 +26,10 @@ const SATURATED_FETCH_SHARE: f64 = 0.025;
 const LIVE_LEDGER_FACTOR: f64 = 2.0;
 const PEAK_DECAY_TIME: Duration = Duration::from_secs(30);
 const REQUEST_BURST: Duration = Duration::from_millis(100);
+/// An answer may take two round trips and this time, of which it may wait half at its source.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+/// For this long after its queue was full, only the measured rate of the disk counts.
+const FULL_QUEUE_MEMORY: Duration = Duration::from_secs(30);
 const INITIAL_BATCH_BYTES: f64 = 65_536.0;
 /// The weight of the latest batch in a lane's mean size.
 const SIZE_SMOOTHING: f64 = 0.125;
@@ -48,6 +56,12 @@ pub(crate) struct Pacer {
     ordered_rate: RateMeter,
     /// Its decaying maximum, which outlasts a stall that waits for this node.
     peak_ordered_rate: RateMeter,
+    /// Of all batches that have been verified and synced.
+    stored_rate: RateMeter,
+    /// When a request last waited for the disk's queue.
+    pub queue_full_at: Option<Duration>,
+    /// The estimates of the outstanding ranges with [`Pace::Live`] or [`Pace::CatchUp`].
+    outstanding_bytes: u64,
     /// Charged with an estimate while a range is outstanding, and with each batch that arrives.
     limiter: RateLimiter,
     /// The same for [`Pace::Live`] and [`Pace::CatchUp`].
@@ -67,6 +81,9 @@ impl Pacer {
             live_rate: RateMeter::default(),
             ordered_rate: RateMeter::new(LEDGER_AVERAGING_TIME),
             peak_ordered_rate: RateMeter::new(PEAK_DECAY_TIME),
+            stored_rate: RateMeter::new(ANSWER_TIME),
+            queue_full_at: None,
+            outstanding_bytes: 0,
             limiter,
             live_limiter: limiter,
             catch_up_limiter: limiter,
@@ -81,7 +98,7 @@ impl Pacer {
     /// Counts a received batch. `pace` is `Some` for the first copy of an ordered one, on request.
     pub fn record_arrival(&mut self, now: Duration, size_bytes: usize, pace: Option<Pace>) {
         match pace {
-            Some(pace) => self.charge_estimate(now, pace, size_bytes as u64),
+            Some(pace) => self.consume_tokens(now, pace, size_bytes as u64),
             None => self.live_rate.add_bytes(now, size_bytes),
         }
     }
@@ -93,6 +110,20 @@ impl Pacer {
         let excess_rate = self.ordered_rate.get_rate(now) - self.peak_ordered_rate.get_rate(now);
         let excess_bytes = excess_rate.max(0.0) * PEAK_DECAY_TIME.as_secs_f64();
         self.peak_ordered_rate.add_bytes(now, excess_bytes as usize);
+    }
+
+    pub fn record_stored(&mut self, now: Duration, size_bytes: usize) {
+        (self.stored_rate).add_bytes(now, size_bytes.max(self.min_batch_bytes as usize));
+    }
+
+    /// Returns by how much the outstanding ranges of old blocks exceed what the disk stores until they are answered.
+    pub fn get_excess_bytes(&self, now: Duration, round_trip: Duration) -> usize {
+        let answer_time = ANSWER_TIME + 2 * round_trip;
+        let mut stored_bytes = self.stored_rate.get_rate(now) * answer_time.as_secs_f64();
+        if (self.queue_full_at).is_none_or(|time| now > time + FULL_QUEUE_MEMORY) {
+            stored_bytes = stored_bytes.max(self.rates.ingress * round_trip.as_secs_f64());
+        }
+        self.outstanding_bytes.saturating_sub(stored_bytes as u64) as usize
     }
 
     pub fn record_size(&mut self, lane: ValidatorIndex, size_bytes: usize) {
@@ -165,11 +196,30 @@ impl Pacer {
         own_limiter.into_iter().chain([&mut self.limiter])
     }
 
-    pub fn charge_estimate(&mut self, now: Duration, pace: Pace, size_bytes: u64) {
+    fn consume_tokens(&mut self, now: Duration, pace: Pace, size_bytes: u64) {
         (self.iter_limiters(pace)).for_each(|limiter| limiter.consume_tokens(now, size_bytes));
     }
 
-    pub fn refund_estimate(&mut self, now: Duration, pace: Pace, size_bytes: u64) {
-        (self.iter_limiters(pace)).for_each(|limiter| limiter.refund_tokens(now, size_bytes));
+    /// Charges a range that is estimated at `size_bytes`, until [`Self::refund_estimate`].
+    pub fn charge_estimate(&mut self, now: Duration, pace: Pace, size_bytes: u64) {
+        if pace != Pace::Urgent {
+            self.outstanding_bytes += size_bytes;
+        }
+        self.consume_tokens(now, pace, size_bytes);
+    }
+
+    /// Ends a range that was charged `size_bytes`. The limiters keep `declined_bytes` of those.
+    pub fn refund_estimate(
+        &mut self,
+        now: Duration,
+        pace: Pace,
+        size_bytes: u64,
+        declined_bytes: u64,
+    ) {
+        if pace != Pace::Urgent {
+            self.outstanding_bytes -= size_bytes;
+        }
+        let refund_bytes = size_bytes.saturating_sub(declined_bytes);
+        (self.iter_limiters(pace)).for_each(|limiter| limiter.refund_tokens(now, refund_bytes));
     }
 }
