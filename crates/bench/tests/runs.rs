@@ -232,11 +232,21 @@ fn fork_outside_the_fault_model_is_reported() {
         );
     }
     fixture.write_file("fork.toml", &workload);
-    let output = fixture.run_command(
-        "run fork.toml --dir run --report report.json --catch-up-timeout-s 0 --duration-s 4",
-        EXIT_VIOLATION,
-    );
-    assert!(output.contains("finalized different blocks"), "{output}");
+    // On an overloaded host, the victim may never vote for the rival chain. Such a run has no fork to report.
+    let mut text = String::new();
+    for index in 0..3 {
+        let arguments = format!(
+            "run fork.toml --dir run-{index} --report report.json --catch-up-timeout-s 0 --duration-s 4"
+        );
+        let output = fixture.build_command(&arguments).output().unwrap();
+        text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        if output.status.success() && !text.contains("rival_commit_certificates") {
+            continue;
+        }
+        assert_eq!(output.status.code(), Some(EXIT_VIOLATION), "{text}");
+        break;
+    }
+    assert!(text.contains("finalized different blocks"), "{text}");
 }
 
 #[test]

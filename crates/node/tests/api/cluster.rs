@@ -38,6 +38,15 @@ pub async fn wait_for_value<T>(
     result.unwrap_or_else(|_| panic!("timeout while waiting until {description}"))
 }
 
+/// Waits until the API of `node` is open. During a state transfer, which an empty disk starts, its port is closed
+/// or has another listener, whose connections end with the transfer.
+async fn wait_for_transfer(node: &Node) {
+    wait_for_value("the state transfer has ended", async || {
+        node.get_status().transfer.lock().is_none().then_some(())
+    })
+    .await;
+}
+
 /// Submits `transactions` on one stream, and returns the answers to each.
 pub async fn submit_directly(
     rpc_client: &mut RpcClient,
@@ -121,6 +130,10 @@ impl Cluster {
             directory,
         };
 
+        // A quorum settles payments, so that would not show that every API is open.
+        for node in &cluster.nodes {
+            wait_for_transfer(node).await;
+        }
         cluster.open_account("member-0", 1, "alice").await;
         cluster.open_account("member-0", 2, "bob").await;
         let operation = Operation::Issue {
@@ -232,16 +245,11 @@ impl Cluster {
     }
 
     /// Connects to the validator at `index` as soon as its API is open, although it may still be behind.
-    /// Until its state transfer ends, another listener has the port, and closes its connections at that end.
     pub async fn connect_after_transfer(&self, index: u16, credential: &Credential) -> RpcClient {
-        let status = self.nodes[usize::from(index)].get_status();
+        wait_for_transfer(&self.nodes[usize::from(index)]).await;
         let endpoint = self.create_endpoint(index, Some(credential));
-        wait_for_value("the node opens its API", async || {
-            let is_transferring = status.transfer.lock().is_some();
-            match is_transferring {
-                true => None,
-                false => endpoint.connect().await.ok(),
-            }
+        wait_for_value("the handshake succeeds", async || {
+            endpoint.connect().await.ok()
         })
         .await
     }
