@@ -41,3 +41,19 @@ No log of the 121 has an uncaught exception, which at 0.6.0 had let some pass wi
 | `clients-return-to-slow-validator` | The slow validator accepted 849 payments a second, and then 5,678 | With priority on 16 cores, 2 of 2 passed, with at most 46. So did one of 0.6.0 |
 | `slow-execution-stops-payments` | The worst 10 s ordered 628 of 10,000 payments a second | With priority on 16 cores, one passed, with 9,931 |
 | `automatic-rejections-exhaust-quota` | Its set-up sent only 182,000 reservations in 120 s | One passed, with 222,000, at a load average of about 250 |
+
+## Flaky tests
+
+One pass over 48 test binaries and the Python client's tests ran on 8 cores of a machine with a load average of 240 to 950. In its later part, a preloaded library delayed one sync in 400 by up to 3.5 s, and a third of the state transfers by 4 s.
+It omitted `change_guards`, the node's `recovery` and the ignored tests. The last three rows are its failures.
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_node_that_replays_refuses_until_its_answers_are_current`, `a_revocation_ends_open_streams_on_every_node_and_survives_a_lost_disk` | [They kept a connection to the listener of a state transfer](bugs/bug-tests-connect-to-offer-listener.md) | They connect after the transfer |
+| `start_of_an_epoch_counts_only_the_validator_that_is_down` | [The status combined an old report of the links with a new height](bugs/bug-fork-alarm-after-first-block-of-epoch.md) | The node is fixed |
+| `instant_payments_are_answered_or_time_out_while_a_validator_restarts` | Still unknown. It passed | None |
+| `a_read_is_one_record_each_way_and_repeats_no_signatures` | It connected before its node had opened the API, which a quorum's settlement does not show | The cluster's start waits for every API |
+| `payments_and_other_readers_proceed_during_a_flood_of_reads` | One handshake took over 5 s during the flood. Whether the test's process or the node was late is unknown | None |
+| `fork_outside_the_fault_model_is_reported` | The attack completed no certificate for its rival chain, so there was no fork. Why is unknown: a pause of 450 ms of each validator did not reproduce it | Only such a run is repeated, at most twice |
+
+Three tests that had become weaker are strict again. The disk budget is watched for 45 s. A page of an evicted feed must be read within 3 s, in any of the attempts. The owner of a full lane restarts, which fails without the holders' reports.
