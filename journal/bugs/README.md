@@ -377,6 +377,7 @@ See [protocol versions](../protocol-versions.md).
 - [A recovery loses transactions that only a node without headers stores](bug-node-without-block-has-only-transactions.md)
 - [A recovery from the stores drops every block after a recent change](bug-recovery-abandons-blocks-after-a-change.md)
 - [A recovery abandons blocks that an old disk has, but had not assembled](bug-recovery-abandons-unassembled-block.md)
+- [A second recovery continued the chain that the first had abandoned](bug-second-recovery-selects-abandoned-chain.md)
 - [A forked store hides the evicted blocks below the fork](bug-recovery-hides-evicted-log-of-forked-store.md)
 - [The documented recovery hung if only a follower had the agreed block](bug-recovery-ignores-follower-log.md)
 - [The recovery manual asked for one confirmation too many](bug-recovery-manual-requires-quorum.md)

@@ -6,7 +6,7 @@ use std::{
     fmt,
 };
 
-use vatrena_types::{AccountId, BlockHeader, Digest, Genesis, Height};
+use vatrena_types::{AccountId, BlockHeader, Digest, Genesis, Height, get_recovery_number};
 
 use crate::{
     BlockCertificate, ChainHashes, Decision, MemberKeys, Report,
@@ -95,11 +95,18 @@ struct Chain {
 }
 
 impl Chain {
+    /// Returns whether one of `blocks` differs from a finalized block of this chain.
+    fn contradicts_blocks<'a>(
+        &self,
+        blocks: impl IntoIterator<Item = (&'a Height, &'a Digest)>,
+    ) -> bool {
+        blocks.into_iter().any(|(height, hash)| {
+            *height <= self.summary.height && self.hashes.get(height).is_some_and(|own| own != hash)
+        })
+    }
+
     fn contradicts_chain(&self, other: &Self) -> bool {
-        let mut finalized = self
-            .hashes
-            .range(..=self.summary.height.min(other.summary.height));
-        finalized.any(|(height, hash)| other.hashes.get(height).is_some_and(|other| other != hash))
+        self.contradicts_blocks(other.hashes.range(..=other.summary.height))
     }
 }
 
@@ -347,7 +354,13 @@ impl<'a> Inventory<'a> {
                 continue;
             }
             let mut hashes = self.graph.collect_chain((height, hash), &known_chains);
-            hashes.extend(self.graph.find_extension((height, hash)));
+            let extension = self.graph.find_extension((height, hash));
+            let is_superseded = chains.iter().any(|longer| {
+                !longer.contradicts_blocks(&hashes) && self.supersedes_extension(longer, &extension)
+            });
+            if !is_superseded {
+                hashes.extend(extension);
+            }
             let is_on_chain = |report: &&&Report| {
                 report
                     .own_chain
@@ -374,6 +387,19 @@ impl<'a> Inventory<'a> {
             }
         }
         chains
+    }
+
+    /// Returns whether `chain` has finalized other blocks in place of those of `extension`. Its samples may have none
+    /// of their heights, so a block from after a later recovery counts too.
+    fn supersedes_extension(&self, chain: &Chain, extension: &ChainHashes) -> bool {
+        let find_recovery_number = |hashes: &ChainHashes, last_height: Height| {
+            let headers = (hashes.range(..=last_height))
+                .filter_map(|(&height, hash)| self.graph.find_header(height, hash));
+            headers.map(|header| get_recovery_number(header.view)).max()
+        };
+        chain.contradicts_blocks(extension)
+            || find_recovery_number(&chain.hashes, chain.summary.height)
+                > find_recovery_number(extension, Height(u64::MAX))
     }
 
     /// The samples may miss a short branch far below the end of the other chain, so evidence counts too.

@@ -190,7 +190,12 @@ fn write_decision(
     write_checksummed(std::path::absolute(output)?, FILE_VERSION, &decision)?;
     print_decision(&decision)?;
     if abandoned.is_empty() && unverified.is_empty() {
-        return print_line("it keeps every finalized block in the reports");
+        return print_line(match decision.number {
+            1 => "it keeps every finalized block in the reports",
+            _ => {
+                "it keeps every finalized block in the reports that no earlier recovery has abandoned"
+            }
+        });
     }
     print_line("it ABANDONS the end of these chains, whose payments may be confirmed:")?;
     let lines = abandoned.iter().map(ToString::to_string).chain(unverified);

@@ -183,6 +183,36 @@ fn unreported_blocks_are_abandoned_only_on_request_and_a_second_recovery_restore
     );
 }
 
+/// The samples of the continued chain lack the block after the agreed one.
+#[test]
+fn second_recovery_does_not_restore_abandoned_blocks_once_the_network_has_continued() {
+    let (abandoned, random) = (create_chain(1_300), &mut StdRng::seed_from_u64(1));
+    for agreed_height in [4, 5] {
+        let progress = [agreed_height, 0, 0, 1_300].map(Progress::create_uniform);
+        let nodes = create_nodes(&abandoned, &progress);
+        let first = decide_from_nodes(&nodes[..3]).unwrap();
+        for node in &nodes {
+            apply_decision(&node.get_stopped(), node.member, first.clone(), true).unwrap();
+        }
+        let mut chain = abandoned[..=agreed_height].to_vec();
+        chain.push(create_continued_block(
+            &chain[agreed_height],
+            &first,
+            random,
+        ));
+        while chain.len() <= 1_200 {
+            chain.push(Block {
+                is_certified: true,
+                ..chain.last().unwrap().create_child(random, false)
+            });
+        }
+        let progress = Progress::create_uniform(1_200);
+        nodes[0].write_chain(&chain, progress, &mut DurableData::default());
+        let second = decide_from_nodes(&nodes).unwrap();
+        assert_eq!(second.agreed, chain[1_200].header);
+    }
+}
+
 #[test]
 fn repeated_application_keeps_a_later_lock_and_does_not_vouch_for_a_replaced_disk() {
     let mut chain = create_chain(6);

@@ -1,0 +1,15 @@
+# A second recovery continued the chain that the first had abandoned
+
+**Found by** a model that wrote none of the code, in the last check of 0.7.0, on real processes.
+
+**Symptom.** A validator applied a decision that abandoned 1,600 of its blocks, and stayed down. The others confirmed payments in 1,100 new blocks. In a second recovery with all reports, `decide` selected the abandoned chain without asking for `--chain`, and only listed the live one as abandoned.
+Afterwards a confirmed receipt was invalid, and an abandoned payment was settled.
+
+**Cause.** Abandoned blocks may extend a finalized block as a lock does, so that the members can begin again. That extension was ruled out only if the live chain's samples had the very next height, which they lack after 1,024 blocks. Otherwise the longer one won.
+
+**Fix.** A block gets no extension that a longer finalized chain supersedes: one that has another hash at any of its heights, or a block from after a later recovery. The two chains of a fork keep their own extensions.
+
+**Test.** `second_recovery_does_not_restore_abandoned_blocks_once_the_network_has_continued`.
+
+**Limit.** If the members begin again after `apply --abandon-unreported`, and before the network has continued, the second decision restores the abandoned blocks only up to the first one that is evicted or follows a change: 311 of 418 in the tester's run.
+The operator had abandoned those explicitly. `decide` said that it kept every finalized block, and now excepts those that an earlier recovery has abandoned.
