@@ -11,7 +11,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 102 |
 | [Input was misread](#input-was-misread) | 49 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 36 |
-| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 48 |
+| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 49 |
 | [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 72 |
 | [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 38 |
 | [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 31 |
@@ -389,6 +389,7 @@ See [protocol versions](../protocol-versions.md).
 - [`restore` joins abandoned blocks with the continued chain](bug-restore-takes-abandoned-blocks.md)
 - [After a recovery, a restore without any checkpoint ends with abandoned blocks](bug-restore-without-checkpoint-takes-abandoned-blocks.md)
 - [After `restore`, `recovery apply` does nothing, and the node cannot start](bug-restored-node-lacks-its-recovery.md)
+- [A second recovery failed on nodes that were restored from old backups](bug-second-recovery-after-restore-fails.md)
 - [The recovery procedure kept a block above the agreed block](bug-step-5-keeps-abandoned-block.md)
 - [The recovery procedure kept a change above the agreed block](bug-step-5-keeps-abandoned-change.md)
 - [The recovery procedure disabled the client of an added member](bug-step-5-removes-admission.md)

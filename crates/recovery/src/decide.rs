@@ -32,6 +32,12 @@ pub enum DecisionError {
     #[error("the agreed block has no valid certificate on the network of the genesis file")]
     Unproven,
     #[error(
+        "the agreed block is from after recovery {0}, which neither the reports nor the genesis file list; pass a \
+         client's genesis file in --genesis, or apply that recovery's decision to this one with \
+         `vatrena recovery apply --genesis`"
+    )]
+    UnknownRecovery(u16),
+    #[error(
         "{actual} validators of epoch {epoch} have reported, expected at least {expected}; inspect the \
          validators that have lost their disks too"
     )]
@@ -119,6 +125,7 @@ pub fn decide_recovery(
     reports: &[Report],
     chosen_hash: Option<Digest>,
 ) -> Result<(Decision, Vec<ChainSummary>), DecisionError> {
+    let genesis = &*remove_own_record(genesis, reports, chosen_hash);
     let reports = resolve_members(genesis, reports);
     let inventory = Inventory::new(genesis, &reports)?;
     let result = select_decision(genesis, &inventory, chosen_hash);
@@ -139,11 +146,29 @@ pub fn decide_without_unverified(
     reports: &[Report],
     chosen_hash: Option<Digest>,
 ) -> Result<(Decision, Vec<ChainSummary>, Vec<String>), DecisionError> {
+    let genesis = &*remove_own_record(genesis, reports, chosen_hash);
     let reports = resolve_members(genesis, reports);
     let inventory = Inventory::new(genesis, &reports)?;
     let (decision, abandoned) = select_decision(genesis, &inventory, chosen_hash)?;
     let unverified = inventory.list_unverified(decision.agreed.height);
     Ok((decision, abandoned, unverified))
+}
+
+/// Returns `genesis` without its last recovery if `reports` yield that very one, so that a member which has applied
+/// the decision still derives the same id.
+fn remove_own_record<'a>(
+    genesis: &'a Genesis,
+    reports: &[Report],
+    chosen_hash: Option<Digest>,
+) -> Cow<'a, Genesis> {
+    let earlier_genesis = genesis.recoveries.split_last().and_then(|(last, earlier)| {
+        let earlier_genesis = genesis.with_recoveries(earlier);
+        let reports = resolve_members(&earlier_genesis, reports);
+        let inventory = Inventory::new(&earlier_genesis, &reports).ok()?;
+        let (decision, _) = select_decision(&earlier_genesis, &inventory, chosen_hash).ok()?;
+        (decision.compute_point().id == last.id).then_some(earlier_genesis)
+    });
+    earlier_genesis.map_or(Cow::Borrowed(genesis), Cow::Owned)
 }
 
 /// Returns `reports` with the member of each key that only another report's changes name.
@@ -189,9 +214,11 @@ fn select_decision(
         )
     };
     let ranges = chains.iter().filter_map(find_range);
-    decision.disputed_ranges = merge_ranges(Vec::from_iter(
-        ranges.chain(iter_inherited_ranges(&decision, &inventory.reports)),
-    ));
+    decision.disputed_ranges = merge_ranges(Vec::from_iter(ranges.chain(iter_inherited_ranges(
+        &decision,
+        genesis,
+        &inventory.reports,
+    ))));
     summaries.retain(|tip| {
         tip.height > decision.agreed.height || decision.chain.get(&tip.height) != Some(&tip.hash)
     });
@@ -220,7 +247,7 @@ fn collect_epochs(genesis: &Genesis, reports: &[&Report]) -> Vec<Genesis> {
     change_lists.push(&own_changes);
     change_lists.dedup();
     let mut histories = Vec::new();
-    for history in iter_histories(reports) {
+    for history in iter_histories(genesis, reports) {
         if histories.contains(&history) {
             continue;
         }
@@ -322,7 +349,7 @@ impl<'a> Inventory<'a> {
             {
                 descriptions.push(format!(
                     "{name}: no known committee has signed its certificate of block {height}, so the reports lack a \
-                     change or an earlier recovery. Put a genesis file that has it into that node's directory. A node \
+                     change or an earlier recovery. Pass a genesis file that has it in --genesis. A node \
                      that was restored from a store of 0.6.0 regains its changes if it is started once"
                 ));
             }
@@ -431,9 +458,9 @@ impl<'a> Inventory<'a> {
             .reports
             .iter()
             .map(|report| report.recovery_number)
-            .max();
+            .fold(genesis.get_recovery_number(), u16::max);
         let mut decision = Decision {
-            number: last_number.unwrap_or(0).saturating_add(1),
+            number: last_number.saturating_add(1),
             agreed: agreed.ok_or(DecisionError::NoBlock)?.clone(),
             changes: Vec::new(),
             earlier_recoveries: Vec::new(),
@@ -462,7 +489,7 @@ impl<'a> Inventory<'a> {
             for ((height, hash), epoch) in self.epochs.iter().rev() {
                 if chain.hashes.get(height) == is_sampled.then_some(hash) {
                     decision.changes = epoch.list_changes(0);
-                    let Some(history) = select_history(&decision, &self.reports) else {
+                    let Some(history) = select_history(&decision, genesis, &self.reports) else {
                         continue;
                     };
                     decision.earlier_recoveries = history.to_vec();
@@ -472,7 +499,14 @@ impl<'a> Inventory<'a> {
                 }
             }
         }
-        Err(DecisionError::Unproven)
+        let number = get_recovery_number(decision.agreed.view);
+        let is_listed = number == 0
+            || iter_histories(genesis, &self.reports)
+                .any(|history| history.last().is_some_and(|last| last.number == number));
+        Err(match is_listed {
+            true => DecisionError::Unproven,
+            false => DecisionError::UnknownRecovery(number),
+        })
     }
 
     /// Fails unless the reporting validators of `epoch` can continue from the agreed block by themselves.

@@ -1,6 +1,6 @@
 //! The parts of a decision from which clients learn which blocks are abandoned.
 
-use vatrena_types::{Height, RecoveryRecord, get_recovery_number};
+use vatrena_types::{Genesis, Height, RecoveryRecord, get_recovery_number};
 
 use crate::{ChainHashes, Decision, Report};
 
@@ -31,10 +31,13 @@ pub(crate) fn find_disputed_range(
 }
 
 /// Iterates over the lists of recoveries under which a certificate in `reports` may be signed, with repetitions.
+/// Only `genesis` has the recoveries after the backups from which all nodes were restored.
 pub(crate) fn iter_histories<'a>(
+    genesis: &'a Genesis,
     reports: &[&'a Report],
 ) -> impl Iterator<Item = &'a [RecoveryRecord]> {
     let lists = reports.iter().flat_map(|report| &report.recovery_lists);
+    let lists = lists.map(Vec::as_slice).chain([&genesis.recoveries[..]]);
     let prefixes = lists.flat_map(|list| (1..=list.len()).map(|length| &list[..length]));
     [&[][..]].into_iter().chain(prefixes)
 }
@@ -42,6 +45,7 @@ pub(crate) fn iter_histories<'a>(
 /// Returns the earlier recoveries that the agreed chain of `decision` has passed through.
 pub(crate) fn select_history<'a>(
     decision: &Decision,
+    genesis: &'a Genesis,
     reports: &[&'a Report],
 ) -> Option<&'a [RecoveryRecord]> {
     // The first block of an epoch has no view.
@@ -57,7 +61,7 @@ pub(crate) fn select_history<'a>(
         }
         last => last.map_or(0, |last| last.number) == proposed_number,
     };
-    let histories = Vec::from_iter(iter_histories(reports).filter(is_on_chain));
+    let histories = Vec::from_iter(iter_histories(genesis, reports).filter(is_on_chain));
     histories.iter().copied().max_by_key(|history| {
         let report_count = histories.iter().filter(|other| *other == history).count();
         (history.last().map(|last| last.number), report_count)
@@ -65,11 +69,12 @@ pub(crate) fn select_history<'a>(
 }
 
 /// Iterates over the disputed ranges, up to the agreed block, of the recoveries that `decision` has undone.
-pub(crate) fn iter_inherited_ranges(
+pub(crate) fn iter_inherited_ranges<'a>(
     decision: &Decision,
-    reports: &[&Report],
+    genesis: &'a Genesis,
+    reports: &[&'a Report],
 ) -> impl Iterator<Item = (Height, Height)> {
-    let records = iter_histories(reports).filter_map(<[_]>::last);
+    let records = iter_histories(genesis, reports).filter_map(<[_]>::last);
     records
         .filter(|record| !decision.earlier_recoveries.contains(record))
         .flat_map(|record| &record.disputed_ranges)

@@ -545,6 +545,69 @@ fn decision_completes_the_directory_of_a_node_that_was_restored_after_it() {
     assert!(crate::has_lost_data(&restored.files));
 }
 
+/// Returns the first decision, and nodes that have lost their hosts after it. Their directories are from the launch,
+/// and the store has `continued_count` blocks of the continued chain.
+fn restore_recovered_nodes(continued_count: usize) -> (Decision, Vec<StoringNode>) {
+    let (random, mut chain) = (&mut StdRng::seed_from_u64(0), create_chain(4));
+    let (nodes, mut restored) = (create_nodes(0), create_nodes(1));
+    nodes[0].write_blocks(&chain[1..], true);
+    nodes[0].seal_blocks(&chain[4], false);
+    let (genesis, reports) = (&chain[0].network.genesis.clone(), inspect_nodes(&nodes));
+    let (first, _) = decide_recovery(genesis, &reports, None).unwrap();
+    let repeated = decide_recovery(&first.build_genesis(genesis).unwrap(), &reports, None);
+    assert_eq!(repeated.unwrap().0, first);
+    if continued_count > 0 {
+        nodes[0].apply_decision(&first).unwrap();
+        chain.push(crate::create_continued_block(&chain[4], &first, random));
+        for _ in 1..continued_count {
+            chain.push(Block {
+                is_certified: true,
+                ..chain.last().unwrap().create_child(random, false)
+            });
+        }
+        nodes[0].write_blocks(&chain[5..], true);
+        nodes[0].seal_blocks(chain.last().unwrap(), false);
+    }
+    for node in &mut restored {
+        node.files.member.as_mut().unwrap().directory_id = vatrena_types::Digest([1; 32]);
+    }
+    restored[0].store = nodes[0].store.clone();
+    assert!(restored[0].restore_data());
+    (first, restored)
+}
+
+#[test]
+fn recovery_of_restored_nodes_continues_the_recovery_that_only_the_genesis_file_lists() {
+    let launch_genesis = &Block::create_genesis().network.genesis;
+    for continued_count in [3, 0] {
+        let (first, nodes) = restore_recovered_nodes(continued_count);
+        let genesis = first.build_genesis(launch_genesis).unwrap();
+        let (second, abandoned) = decide_recovery(&genesis, &inspect_nodes(&nodes), None).unwrap();
+        assert_eq!(
+            (second.number, second.agreed.height, abandoned),
+            (2, Height(4 + continued_count as u64), Vec::new())
+        );
+        assert_eq!(second.earlier_recoveries, first.list_records());
+        for node in &nodes {
+            node.apply_decision(&second).unwrap();
+            assert_eq!(
+                node.files.read_genesis().recoveries.to_vec(),
+                second.list_records()
+            );
+        }
+    }
+}
+
+#[test]
+fn recovery_that_no_file_lists_is_named() {
+    let (_, nodes) = restore_recovered_nodes(3);
+    let genesis = &Block::create_genesis().network.genesis;
+    assert_eq!(
+        decide_recovery(genesis, &inspect_nodes(&nodes), None),
+        Err(DecisionError::UnknownRecovery(1))
+    );
+}
+
 #[test]
 fn adopted_blocks_stay_on_the_disk_until_the_store_has_them() {
     let chain = create_chain(24);
