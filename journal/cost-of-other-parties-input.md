@@ -37,6 +37,7 @@ and the allocator's huge pages, which added 30 to 50 MiB. Checking the ratio onl
 
 **What remains.** The work is proportional to the bytes, but its factor is large. A hub read 37 MiB of payments with the most attributes, which are 721 MiB of XML,
 in 7 to 16 s. So a few MiB/s of them keep it behind, within the default quota of 64. A fair share of a hub's time would need a feed that is not in log order.
+Namespaces and escapes [raised that factor to 580](bugs/bug-namespaces-expand-delivered-message.md), and it is now at most 32.
 
 ## Quotas
 

@@ -19,7 +19,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 54 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 55 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 67 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 38 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
@@ -699,6 +699,7 @@ See [the lease](../freshness-lease.md).
 - [With two overloading members, an idle credential of one is refused](bug-idle-credential-refused.md)
 - [A file of 1.9 MB needed 2,433 MiB](bug-ignored-columns-memory-per-payer.md)
 - [An index rebuild kept the whole log in memory](bug-index-rebuild-exhausts-memory.md)
+- [A payment of 1.4 kB was delivered as 817 kB](bug-namespaces-expand-delivered-message.md)
 - [One credential delayed the absences of its whole member](bug-one-credential-takes-absence-permits.md)
 - [The originals of returns did not count toward `buffer_mib`](bug-originals-exceed-gateway-buffer.md)
 - [One member's own lane filled the other disks](bug-own-lane-fills-disks.md)

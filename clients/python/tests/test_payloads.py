@@ -159,6 +159,15 @@ def test_attributes_are_counted_before_they_are_decoded(devnet: Path) -> None:
     assert 4_126 <= len(envelope) < 4_126 + 32
 
 
+def test_padding_covers_the_escapes_of_the_delivered_xml(devnet: Path) -> None:
+    genesis = Genesis.load_file(devnet / "genesis.toml")
+    keyring = Keyring(devnet / "keys/member-0.keyring")
+    payload = Payload(PaymentDetails(0, attributes=(Attribute("note", "&" * 16_000),)), b"")
+    envelope = keyring.encrypt_payload(genesis, "alice", 0, payload).sealed_payload
+    assert envelope is not None
+    assert 16 * len(envelope) >= len("&amp;") * 16_000
+
+
 def test_readers_hold_few_plaintexts_at_a_time(devnet: Path) -> None:
     payment_count, remittance = 200, b"x" * 250_000
     client = Client(devnet / "genesis.toml", keyring=Keyring(devnet / "keys/member-0.keyring"))

@@ -147,7 +147,7 @@ impl Encryptor {
         }
         let mut stream = payload.compress_fields();
         let min_length =
-            (payload.compute_min_envelope_bytes()).saturating_sub(ENVELOPE_OVERHEAD_BYTES);
+            (payload.compute_padded_envelope_bytes()).saturating_sub(ENVELOPE_OVERHEAD_BYTES);
         stream.resize(
             stream.len().max(min_length).next_multiple_of(PADDING_BYTES),
             0,

@@ -13,6 +13,8 @@ pub const MAX_ATTRIBUTE_COUNT: usize = 16_384;
 pub const MAX_EXPANSION_FACTOR: usize = 16;
 /// What an attribute counts toward [`MAX_EXPANSION_FACTOR`], besides its texts.
 const ATTRIBUTE_OVERHEAD_BYTES: usize = 64;
+/// The most bytes that escaping a character adds in XML.
+const ESCAPE_OVERHEAD_BYTES: usize = 4;
 /// The end-to-end id, the two names and the document.
 const FIXED_TEXT_COUNT: usize = 4;
 /// Ends each text. UTF-8 never has this byte.
@@ -97,6 +99,16 @@ impl<'a> Payload<'a> {
     pub(crate) fn compute_min_envelope_bytes(self) -> usize {
         let overhead_bytes = ATTRIBUTE_OVERHEAD_BYTES * self.details.attributes.len();
         (self.count_plaintext_bytes() + overhead_bytes).div_ceil(MAX_EXPANSION_FACTOR)
+    }
+
+    /// Returns the length to which a sender pads its envelope. The other bank's gateway escapes the texts outside
+    /// the document, and limits the size of the resulting XML.
+    pub(crate) fn compute_padded_envelope_bytes(self) -> usize {
+        let texts = self.iter_names().chain(self.iter_attribute_texts(|_| true));
+        let bytes = texts.flat_map(str::as_bytes).chain(self.remittance);
+        let escape_count = bytes.filter(|byte| b"&<>\r".contains(byte)).count();
+        let escape_bytes = ESCAPE_OVERHEAD_BYTES * escape_count;
+        self.compute_min_envelope_bytes() + escape_bytes / MAX_EXPANSION_FACTOR
     }
 
     /// Returns the plaintext as a raw DEFLATE stream without padding, for [`crate::Encryptor::seal_stream`].

@@ -169,6 +169,16 @@ fn a_payload_is_refused_only_above_the_size_limit() {
 }
 
 #[test]
+fn padding_covers_the_escapes_of_the_delivered_xml() {
+    let details = PaymentDetails {
+        attributes: vec![("note".to_owned(), "&".repeat(16_000))],
+        ..create_details("Bob", "M-1")
+    };
+    let (sealed, _) = encrypt_payment(create_payload(&details)).unwrap();
+    assert!(sealed.sealed_payload.len() * MAX_EXPANSION_FACTOR >= "&amp;".len() * 16_000);
+}
+
+#[test]
 fn a_payload_without_padding_is_readable_up_to_the_attribute_limit() {
     for count in [MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_COUNT + 1, 130_000] {
         let details = PaymentDetails {

@@ -220,6 +220,12 @@ impl Document {
         format_message(self.message_type, &self.root)
     }
 
+    /// Returns whether the written root has over `max_bytes`. Namespaces and escapes can make it hundreds of times
+    /// as long as the parsed text.
+    pub fn exceeds_size(&self, max_bytes: usize) -> bool {
+        self.root.exceeds_size(max_bytes)
+    }
+
     /// Reads the only transaction of a pacs.008.
     pub fn read_transfer(&self) -> Result<StatedTransfer> {
         let [transaction] = Vec::from_iter(self.root.iter_children("CdtTrfTxInf"))[..] else {

@@ -14,6 +14,8 @@ MAX_PLAINTEXT_BYTES = 256 << 10
 MAX_ATTRIBUTE_COUNT = 16_384
 _MAX_EXPANSION_FACTOR = 16
 _ATTRIBUTE_OVERHEAD_BYTES = 64
+# The most bytes that escaping a character adds in XML.
+_ESCAPE_OVERHEAD_BYTES = 4
 # What an envelope has besides its compressed payload.
 _ENVELOPE_OVERHEAD_BYTES = 181
 # The end-to-end id, the two names and the document.
@@ -46,6 +48,13 @@ class Payload:
     def encode_fields(self) -> bytes:
         texts = [*self._list_names(), self.document]
         return _encode_texts(self.remittance, texts, self.details.attributes)
+
+    def count_escaped_characters(self) -> int:
+        """Count the characters outside the document that a gateway escapes in XML."""
+        texts = self._list_names()
+        texts += [text for item in self.details.attributes for text in (item.name, item.text)]
+        data = self.remittance + encode_text("".join(texts))
+        return sum(map(data.count, b"&<>\r"))
 
     def encode_digest_inputs(self) -> tuple[bytes, bytes]:
         """Return the encodings of the content, and of the other attributes."""
@@ -112,6 +121,7 @@ def compress_payload(payload: Payload) -> bytes:
         )
     compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS, zdict=_build_dictionary(header))
     expanded_bytes = len(data) + _ATTRIBUTE_OVERHEAD_BYTES * len(header.attributes)
+    expanded_bytes += _ESCAPE_OVERHEAD_BYTES * payload.count_escaped_characters()
     min_length = math.ceil(expanded_bytes / _MAX_EXPANSION_FACTOR) - _ENVELOPE_OVERHEAD_BYTES
     stream = (compressor.compress(data) + compressor.flush()).ljust(min_length, b"\0")
     return stream + bytes(-len(stream) % _PADDING_BYTES)

@@ -122,6 +122,21 @@ impl Element {
 
     /// Appends the element to `output`, without whitespace between the tags.
     pub fn write_xml(&self, output: &mut String) {
+        self.write_bounded_xml(output, usize::MAX);
+    }
+
+    /// Returns whether [`Self::write_xml`] appends over `max_bytes`. It writes hardly more than that.
+    pub fn exceeds_size(&self, max_bytes: usize) -> bool {
+        let mut output = String::with_capacity(2_048);
+        self.write_bounded_xml(&mut output, max_bytes);
+        output.len() > max_bytes
+    }
+
+    /// Omits the elements that would start after `max_bytes` of `output`.
+    fn write_bounded_xml(&self, output: &mut String, max_bytes: usize) {
+        if output.len() > max_bytes {
+            return;
+        }
         output.push('<');
         output.push_str(&self.name);
         if let Some(namespace) = &self.namespace {
@@ -147,7 +162,9 @@ impl Element {
         }
         output.push('>');
         output.push_str(&partial_escape(&self.text));
-        self.write_children(output);
+        for child in &self.children {
+            child.write_bounded_xml(output, max_bytes);
+        }
         output.push_str("</");
         output.push_str(&self.name);
         output.push('>');

@@ -21,6 +21,8 @@ use crate::{Decision, Payment, PaymentKind, Transfer};
 
 /// The hexadecimal digits of a generated `MsgId`.
 const MESSAGE_ID_DIGITS: usize = 32;
+/// Bounds the XML of a payload by the size of its transaction. The markup of attributes needs a factor of about 20.
+const MAX_XML_FACTOR: usize = 2 * MAX_EXPANSION_FACTOR;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct OutgoingMessage {
@@ -175,9 +177,9 @@ impl Agent<'_> {
             "the payload cannot be decrypted, or exceeds a limit"
         );
         // The work for an entry must be proportional to the bytes that its sender's quota counts.
+        let is_limited = (self.genesis.find_epoch(entry.height).get_rules()).has_version_3();
         ensure!(
-            !exceeds_expansion_limit(transaction)
-                || !(self.genesis.find_epoch(entry.height).get_rules()).has_version_3(),
+            !is_limited || !exceeds_expansion_limit(transaction),
             "the payload is over {MAX_EXPANSION_FACTOR} times the size of its envelope"
         );
         ensure!(
@@ -189,10 +191,17 @@ impl Agent<'_> {
             "no answer could name the payment in ISO 20022"
         );
         let text = transaction.get_document();
+        let mut document = match text.is_empty() {
+            true => self.convert_details(entry),
+            false => Document::parse(entry.kind.get_message_type(), text)?,
+        };
+        ensure!(
+            !is_limited || !document.exceeds_size(MAX_XML_FACTOR * transaction.get_bytes().len()),
+            "the payload's XML is over {MAX_XML_FACTOR} times the size of its transaction"
+        );
         if text.is_empty() {
-            return Ok(self.convert_details(entry));
+            return Ok(document);
         }
-        let mut document = Document::parse(entry.kind.get_message_type(), text)?;
         let Some(original) = entry.get_original() else {
             self.check_transfer(&document, entry)?;
             if let PaymentKind::Instant { accepted_at_ms } = entry.kind {

@@ -616,6 +616,55 @@ fn a_payload_beyond_the_expansion_limit_is_forwarded_only_from_a_block_before_ve
     assert_eq!(Vec::from_iter(counts), [1_000, 0, 0, 1_000]);
 }
 
+#[test]
+fn a_payload_whose_xml_is_over_32_times_its_transaction_is_forwarded_only_from_a_block_before_version_3()
+ {
+    let namespace = format!("urn:{}", "n".repeat(250));
+    let contents = [
+        format!(r#"<x xmlns:a="{namespace}">{}</x>"#, "<a:b/>".repeat(3_000)),
+        format!(
+            r#"<x xmlns:a="{namespace}">{}</x>"#,
+            r#"<b a:c=""/>"#.repeat(1_500)
+        ),
+        format!("<x><![CDATA[{}]]></x>", "&".repeat(18_000)),
+    ];
+    // `None` stands for an attribute, which has no document.
+    for content in contents.iter().map(Some).chain([None]) {
+        let mut banks = Banks::new();
+        let mut genesis = banks.network.genesis;
+        genesis.version = 5;
+        banks.network = TestNetwork::from_genesis(genesis);
+        // Each payload is within the expansion limit.
+        banks.envelope_bytes = 1_300;
+        let send_payment = |banks: &mut Banks, id| {
+            let mut payment = create_plain_payment("member-0.EUR", id);
+            if let Some(content) = content {
+                payment = banks.plan_payment(0, &Fields::create_payment(id).format_transfer());
+                payment.document = add_supplement(&payment.document, content).into();
+            } else {
+                payment.details.attributes = vec![("a".to_owned(), "&".repeat(18_000))];
+            }
+            banks.submit_payment(&payment);
+        };
+        send_payment(&mut banks, "T1");
+        let activation = VersionedAction::SetProtocolVersion {
+            version: ProtocolVersion::VERSION_3,
+            min_ready_count: 2,
+        };
+        (banks.network).apply_change(vec![activation.into()], Height(1), NOW_MS);
+        send_payment(&mut banks, "T2");
+        banks.envelope_bytes = 30_000;
+        send_payment(&mut banks, "T3");
+        let lengths =
+            (banks.log.iter()).map(|receipt| banks.deliver_receipt(1, receipt)[0].xml.len());
+        let lengths = Vec::from_iter(lengths);
+        assert!(
+            lengths[0] > 90_000 && lengths[1] < 2_000 && lengths[2] == lengths[0],
+            "the messages have {lengths:?} bytes"
+        );
+    }
+}
+
 /// A gateway and its hub take time for each byte of a message, and the sender's quota counts only the transaction.
 #[test]
 #[should_panic(expected = "times as long as its transaction")]
