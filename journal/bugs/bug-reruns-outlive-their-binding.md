@@ -10,4 +10,4 @@
 
 **Tests.** `daily_reruns_outlive_the_id_window` in `crates/cli/tests/payment_cases`.
 
-**Cost.** One more read on a network with a window. There, 0.6.0 withholds the rerun of an undated file with sequences that a later release paid.
+**Cost.** One more read on a network with a window. The new source [broke reruns by 0.6.0](bug-sequence-file-source-breaks-earlier-client.md), so it needs protocol version 3.

@@ -352,13 +352,15 @@ impl<'a> Binding<'a> {
     /// Gives each row with its own id or sequence its source. Call it again after a holder has become known.
     pub fn assign_sources(&self, plan: &mut Plan) {
         // A sequence lasts forever, whereas a network with a window forgets the holder.
-        let has_window = self.genesis.get_rules().id_window_days.is_some();
+        // Until version 3, a client of 0.6.0 may rerun the file, and it accepts only the holder's source.
+        let rules = self.genesis.get_rules();
+        let outlasts_holder = rules.id_window_days.is_some() && rules.has_version_3();
         for PlannedRow { payment, .. } in &mut plan.rows {
             let member = payment.details.member;
             let source = match &self.kind {
                 BindingKind::Rows(_) => return,
                 BindingKind::Batch(batch_id) => Some(derive_batch_reference(batch_id)),
-                BindingKind::File(_) if has_window => self.derive_id(member).ok(),
+                BindingKind::File(_) if outlasts_holder => self.derive_id(member).ok(),
                 BindingKind::File(_) => self.derive_holder_source(member),
             };
             payment

@@ -6,7 +6,9 @@ use vatrena_payments::{
     Accounts, Attempt, Binding, BindingState, FileOptions, NamedRows, Payer, Plan,
 };
 use vatrena_types::testing::{TestNetwork, parse_account};
-use vatrena_types::{Height, Outcome, ReasonCode, SequenceSet, ValidatorIndex};
+use vatrena_types::{
+    GENESIS_VERSION, Genesis, Height, Outcome, ReasonCode, SequenceSet, ValidatorIndex,
+};
 
 use crate::network::{create_receipt, get_key};
 use crate::row::convert_day;
@@ -15,12 +17,7 @@ use crate::row::convert_day;
 const UNKEYED_TEXT: &str = "rows 6e5e6e66feb322302f1e287de354c48bc843e571be5529ca79d706c4a2b18161";
 const BATCH_REFERENCE: &str = "batch-17836318bc14d26ad107ebdfcdfd588c";
 
-/// Returns the text of a file's binding, and the ids of its rows and of the binding. The client has a digest
-/// key for each of `secrets`, and the batch id is bound with `holder_text`, if there is one.
-fn bind_batch(secrets: &[u8], holder_text: Option<&str>) -> anyhow::Result<Vec<String>> {
-    let text = "payer,payee,amount,remittance,date,payee_name\n\
-                alice,bob,1.00,Rent,2024-10-04,Bob\nalice,bob,2.00,,,\nalice,bob,2.00,,,\n";
-    let genesis = TestNetwork::with_payment_ids(1, None).genesis;
+fn plan_file(text: &str, batch_id: Option<&str>, genesis: &Genesis) -> Plan {
     let read_options = ReadOptions {
         today: "2024-10-04".parse().unwrap(),
         ..ReadOptions::default()
@@ -34,13 +31,45 @@ fn bind_batch(secrets: &[u8], holder_text: Option<&str>) -> anyhow::Result<Vec<S
         key_error: None,
     };
     accounts.payers.insert(parse_account("alice"), Ok(payer));
-    let rows = NamedRows::new(std::mem::take(&mut file.rows), &genesis, None)
-        .resolve_rows(&genesis, &accounts, None);
+    let rows = NamedRows::new(std::mem::take(&mut file.rows), genesis, None)
+        .resolve_rows(genesis, &accounts, None);
     let options = FileOptions {
-        batch_id: Some("payroll".to_owned()),
+        batch_id: batch_id.map(str::to_owned),
         ..FileOptions::default()
     };
-    let mut plan = Plan::new(file, rows, options, &genesis, convert_day(0).get_start_ms()).unwrap();
+    Plan::new(file, rows, options, genesis, convert_day(0).get_start_ms()).unwrap()
+}
+
+/// Records that a `Void` with `text` holds the id of `binding`.
+fn record_holder(binding: &mut Binding, text: &str, plan: &mut Plan) -> anyhow::Result<()> {
+    let attempt = Attempt {
+        chain_id: Default::default(),
+        expires_at_ms: 0,
+        nonce: [1; 16],
+    };
+    let signer = parse_account("alice");
+    let void = binding.create_payment(ValidatorIndex(0), None)?;
+    let transaction = void.sign_void(
+        signer,
+        (ReasonCode::NARRATIVE, text),
+        attempt,
+        get_key(signer),
+    )?;
+    let holder = create_receipt(transaction, Outcome::Settled, Height(1), 0);
+    binding.record_state(
+        ValidatorIndex(0),
+        BindingState::Held(&holder),
+        &mut plan.rows,
+    )
+}
+
+/// Returns the text of a file's binding, and the ids of its rows and of the binding. The client has a digest
+/// key for each of `secrets`, and the batch id is bound with `holder_text`, if there is one.
+fn bind_batch(secrets: &[u8], holder_text: Option<&str>) -> anyhow::Result<Vec<String>> {
+    let text = "payer,payee,amount,remittance,date,payee_name\n\
+                alice,bob,1.00,Rent,2024-10-04,Bob\nalice,bob,2.00,,,\nalice,bob,2.00,,,\n";
+    let genesis = TestNetwork::with_payment_ids(1, None).genesis;
+    let mut plan = plan_file(text, Some("payroll"), &genesis);
     let mut keyring = Keyring::default();
     for &secret in secrets {
         let mut other = Keyring::default();
@@ -49,24 +78,10 @@ fn bind_batch(secrets: &[u8], holder_text: Option<&str>) -> anyhow::Result<Vec<S
     }
     let mut binding = Binding::select_binding(&plan, &keyring, &genesis)?.unwrap();
     if let Some(text) = holder_text {
-        let attempt = Attempt {
-            chain_id: Default::default(),
-            expires_at_ms: 0,
-            nonce: [1; 16],
-        };
-        let signer = parse_account("alice");
-        let void = binding.create_payment(member, None)?;
-        let transaction = void.sign_void(
-            signer,
-            (ReasonCode::NARRATIVE, text),
-            attempt,
-            get_key(signer),
-        )?;
-        let holder = create_receipt(transaction, Outcome::Settled, Height(1), 0);
-        binding.record_state(member, BindingState::Held(&holder), &mut plan.rows)?;
+        record_holder(&mut binding, text, &mut plan)?;
     }
     binding.identify_rows(&mut plan)?;
-    let void = binding.create_payment(member, None)?;
+    let void = binding.create_payment(ValidatorIndex(0), None)?;
     let payments = plan.rows.iter().map(|row| &row.payment).chain([&void]);
     let ids = payments.map(|payment| payment.details.reference.as_ref().unwrap().to_string());
     Ok([void.remittance.to_string()]
@@ -113,4 +128,30 @@ fn a_new_batch_has_keyed_ids_and_needs_its_key_for_a_rerun() {
         "{error}"
     );
     bind_batch(&[], None).unwrap_err();
+}
+
+/// A client of 0.6.0 derives the source from the holder, with or without a window.
+#[test]
+fn an_id_window_changes_the_source_of_a_file_with_sequences_only_under_version_3() {
+    let mut keyring = Keyring::default();
+    keyring.add_key(parse_account("member-0"), [1; 32], [1; 32]);
+    let list_attributes = |genesis_version, window_days| {
+        let mut genesis = TestNetwork::with_payment_ids(1, window_days).genesis;
+        genesis.version = genesis_version;
+        let genesis = TestNetwork::from_genesis(genesis).genesis;
+        let text = "payer,payee,amount,sequence\nalice,bob,1.00,1\n";
+        let mut plan = plan_file(text, None, &genesis);
+        let binding = Binding::select_binding(&plan, &keyring, &genesis);
+        let mut binding = binding.unwrap().unwrap();
+        let void = binding.create_payment(ValidatorIndex(0), None).unwrap();
+        record_holder(&mut binding, &void.remittance, &mut plan).unwrap();
+        binding.identify_rows(&mut plan).unwrap();
+        plan.rows[0].payment.details.attributes.clone()
+    };
+    // Release 0.6.0 launches a network with version 5 of the genesis file.
+    assert_eq!(list_attributes(5, Some(30)), list_attributes(5, None));
+    assert_ne!(
+        list_attributes(GENESIS_VERSION, Some(30)),
+        list_attributes(GENESIS_VERSION, None)
+    );
 }
