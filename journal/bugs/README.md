@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 106 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 104 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 105 |
 | [Input was misread](#input-was-misread) | 49 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 37 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 50 |
@@ -225,6 +225,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [Two payments with a `seq:` id could not be selected](bug-short-form-of-sequence-hides-payment.md)
 - [The gateway rejected a payment by an outdated directory](bug-stale-directory-rejects-valid-payment.md)
 - [A paused gateway applied an answer to the payment of a BIC's former owner](bug-stale-gateway-answers-moved-bic.md)
+- [A statement had another `TxId` than the delivered payment](bug-statement-has-other-transaction-id.md)
 - [A status request that fit several senders got the status of one of them](bug-status-request-fits-several-senders.md)
 - [An answer got the status of an earlier payment whose short form was its `TxId`](bug-instant-payment-delivered-under-short-form.md)
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)

@@ -318,6 +318,16 @@ fn write_details<W: Write>(
         .instruction_id
         .as_ref()
         .map_or(instruction_id, |id| id.as_str());
+    // An id that does not fit has the short form that the gateway delivers. No attribute replaces a delivered id.
+    let delivered = TransferIds::from_transaction(payment);
+    let [instruction_id_chars, reference_chars] = [
+        (instruction_id, &delivered.instruction_id),
+        (reference, &delivered.transaction_id),
+    ]
+    .map(|(id, delivered_id)| match delivered_id {
+        Some(text) if **text != *id => 0,
+        _ => MAX_ID_CHARS,
+    });
     let [
         instruction_id,
         end_to_end_id,
@@ -326,10 +336,10 @@ fn write_details<W: Write>(
         debtor_name,
         creditor_name,
     ] = [
-        ("instruction_id", instruction_id, MAX_ID_CHARS),
+        ("instruction_id", instruction_id, instruction_id_chars),
         ("end_to_end_id", &*details.end_to_end_id, MAX_ID_CHARS),
         ("uetr", &uetr, uetr_chars),
-        ("reference", reference, MAX_ID_CHARS),
+        ("reference", reference, reference_chars),
         ("debtor_name", &details.debtor_name, MAX_LINE_CHARS),
         ("creditor_name", &details.creditor_name, MAX_LINE_CHARS),
     ]
@@ -341,8 +351,6 @@ fn write_details<W: Write>(
         ""
     });
 
-    // An id that does not fit has the short form that the gateway delivers.
-    let delivered = TransferIds::from_transaction(payment);
     let ids = [
         ("InstrId", instruction_id, &delivered.instruction_id),
         ("EndToEndId", end_to_end_id, &None),

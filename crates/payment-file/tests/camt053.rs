@@ -108,6 +108,26 @@ fn a_payment_under_a_reused_transaction_id_has_that_id() {
 }
 
 #[test]
+fn an_attribute_does_not_replace_the_delivered_transaction_id() {
+    let network = TestNetwork::new(1);
+    for (reference, expected) in [("txid-1", "txid-1"), ("", "seq:7:bob")] {
+        let details = PaymentDetails {
+            reference: reference.parse().ok(),
+            attributes: vec![("PmtId/TxId".into(), "T9".into())],
+            ..PaymentDetails::default()
+        };
+        let sequence = if reference.is_empty() { 7 } else { 0 };
+        let body = *network.sign_payment("bob", sequence, ACCOUNT, 1).get_body();
+        let payment = Transaction::sign_with_details(body, Some(&details), &[], &derive_key("bob"));
+        let entries = vec![create_entry(1, payment.unwrap())];
+        let document = write_document(&network.genesis.currencies[0], entries).unwrap();
+        for text in [&format!("<TxId>{expected}</TxId>"), "PmtId/TxId: T9"] {
+            assert!(document.contains(text), "{text} is missing in {document}");
+        }
+    }
+}
+
+#[test]
 fn amount_beyond_the_schema_is_an_error() {
     let network = TestNetwork::new(1);
     for (decimals, amount, is_valid) in [

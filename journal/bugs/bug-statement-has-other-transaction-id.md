@@ -1,0 +1,13 @@
+# A statement had another `TxId` than the delivered payment
+
+**Found by** a model that read the code of statements.
+
+**Symptom.** A payment with a sequence, or with a short reference that starts with `txid-`, could have any `TxId` in a camt.053, such as that of another payment. The hub had received it under its real id.
+
+**Cause.** The statement preferred the attribute `PmtId/TxId`, which the sender chooses. The attribute `PmtId/InstrId` likewise replaced the payer of a shortened sequence.
+
+**Fix.** A delivered id takes precedence, and the attribute stays in the remittance information.
+
+**Test.** `an_attribute_does_not_replace_the_delivered_transaction_id` in `crates/payment-file/tests/camt053.rs`.
+
+**Cost.** None.
