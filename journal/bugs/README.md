@@ -19,7 +19,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 55 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 56 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 68 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 38 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
@@ -711,6 +711,7 @@ See [the lease](../freshness-lease.md).
 - [Resident memory grew while the live heap was flat](bug-resident-memory-follows-bursts.md)
 - [After a restart, a down validator stopped every lane](bug-restart-and-down-validator-stop-all-lanes.md)
 - [Returns that another bank prompted could exhaust a member's quota](bug-returns-exhaust-quota.md)
+- [Returns in progress could make a gateway refuse the answers to instant payments](bug-returns-fill-buffer-of-answers.md)
 - [Saved damage was fetched without spare disk space](bug-saved-damage-fetched-without-disk-space.md)
 - [One member's forgeries delayed everyone's settlements](bug-settlement-thread-stall.md)
 - [One credential's burst put its whole member into debt](bug-signature-quota-debt.md)

@@ -37,6 +37,9 @@ pub struct Admission {
     payments: Class,
     /// Payments wait for other banks' answers, so they must not crowd out this bank's own.
     other_messages: Class,
+    /// Another bank can prompt returns that wait for the quota, so they must not crowd out the answers either.
+    /// An answer that does not fit takes the bytes of `other_messages`.
+    answers: Class,
     automatic_rejections: Class,
     /// The payments that returns, recalls and refusals carry. A message does not show their sizes.
     originals: Semaphore,
@@ -76,7 +79,8 @@ impl Admission {
             bodies: Semaphore::new(buffer_bytes / 8),
             originals: Semaphore::new(buffer_bytes / 8),
             payments: create_class(buffer_bytes / 2),
-            other_messages: create_class(buffer_bytes / 4),
+            other_messages: create_class(buffer_bytes / 16 * 3),
+            answers: create_class(buffer_bytes / 16),
             automatic_rejections: Class {
                 bytes: Semaphore::new(AUTOMATIC_REJECTION_BYTES),
                 rate: RateLimiter::new(AUTOMATIC_REJECTION_LIMIT).into(),
@@ -97,11 +101,12 @@ impl Admission {
         transaction_count: usize,
         size_bytes: usize,
     ) -> Result<SemaphorePermit<'_>, HttpError> {
-        let class = match message_type {
-            MessageType::CreditTransfer => &self.payments,
-            _ => &self.other_messages,
+        let (class, fallback) = match message_type {
+            MessageType::CreditTransfer => (&self.payments, None),
+            MessageType::StatusReport => (&self.answers, Some(&self.other_messages.bytes)),
+            _ => (&self.other_messages, None),
         };
-        self.admit_transactions(class, transaction_count, size_bytes)
+        self.admit_transactions(class, fallback, transaction_count, size_bytes)
     }
 
     /// Slows down instant payments while `feed_end` is behind `settled_height`, the highest of the gateway's receipts.
@@ -141,20 +146,21 @@ impl Admission {
 
     /// Returns `None` if the payment must be left to time out.
     pub fn admit_automatic_rejection(&self) -> Option<SemaphorePermit<'_>> {
-        self.admit_transactions(&self.automatic_rejections, 1, 0)
+        self.admit_transactions(&self.automatic_rejections, None, 1, 0)
             .ok()
     }
 
     fn admit_transactions<'a>(
         &self,
         class: &'a Class,
+        fallback: Option<&'a Semaphore>,
         transaction_count: usize,
         size_bytes: usize,
     ) -> Result<SemaphorePermit<'a>, HttpError> {
-        let permit = reserve_bytes(
-            &class.bytes,
-            TEXT_COPY_COUNT * size_bytes + TRANSACTION_OVERHEAD_BYTES * transaction_count,
-        )?;
+        let total_bytes =
+            TEXT_COPY_COUNT * size_bytes + TRANSACTION_OVERHEAD_BYTES * transaction_count;
+        let permit = reserve_bytes(&class.bytes, total_bytes)
+            .or_else(|error| reserve_bytes(fallback.ok_or(error)?, total_bytes))?;
         let mut rate = class.rate.lock();
         match rate.try_consume_tokens(self.created_at.elapsed(), transaction_count as u64) {
             true => Ok(permit),
@@ -230,6 +236,37 @@ mod tests {
                 .admit_message(MessageType::StatusReport, 1_000, 0)
                 .is_ok()
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn returns_that_exhaust_a_limit_do_not_block_answers() {
+        for max_transactions_per_s in [1_000, 1_000_000] {
+            let admission = Admission::new(&GatewayConfig {
+                max_transactions_per_s,
+                buffer_mib: 128,
+                ..GatewayConfig::default()
+            });
+            let admit_message = |message_type| admission.admit_message(message_type, 1, 500).ok();
+            let _permits =
+                Vec::from_iter(std::iter::from_fn(|| admit_message(MessageType::Return)));
+            assert!(admit_message(MessageType::StatusReport).is_some());
+        }
+    }
+
+    #[test]
+    fn the_largest_message_of_each_type_fits_into_the_smallest_buffer() {
+        for message_type in [
+            MessageType::CreditTransfer,
+            MessageType::StatusReport,
+            MessageType::Return,
+        ] {
+            let admission = Admission::new(&GatewayConfig {
+                buffer_mib: 128,
+                ..GatewayConfig::default()
+            });
+            let result = admission.admit_message(message_type, MAX_MESSAGE_TRANSACTIONS, 4 << 20);
+            assert!(result.is_ok(), "{message_type:?}");
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use vatrena_payment_file::MAX_MESSAGE_TRANSACTIONS;
 
 const DEFAULT_PORT: u16 = 8443;
-/// The largest message must fit into each share of the buffer.
+/// The largest message of each type must fit into its share of the buffer.
 const MIN_BUFFER_MIB: usize = 128;
 const MAX_BUFFER_MIB: usize = 1 << 20;
 const MAX_COUNT: usize = 10_000_000;
@@ -29,7 +29,7 @@ pub struct GatewayConfig {
     pub client_ca_file: PathBuf,
     /// Whether a client needs no certificate, as behind a proxy that authenticates it.
     pub anonymous_access: bool,
-    /// Applies to payments, and separately to all other transactions, in bursts of one second.
+    /// Applies separately to payments, to answers and to all other transactions, in bursts of one second.
     pub max_transactions_per_s: usize,
     /// Bounds the memory of the requests in progress.
     pub buffer_mib: usize,
