@@ -19,7 +19,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 56 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 57 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 68 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 38 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
@@ -708,6 +708,7 @@ See [the lease](../freshness-lease.md).
 - [A bank's payments waited in its gateway behind the returns that another bank had prompted](bug-own-payments-wait-behind-returns.md)
 - [400 KiB of payments exhausted a gateway's memory at every start](bug-payload-expansion-blocks-inbox.md)
 - [A log stream that stalled during a read held uncharged proofs](bug-pending-read-proofs-uncharged.md)
+- [Resent instant payments to a silent bank delayed all other resendings](bug-resendings-hold-all-resolution-permits.md)
 - [Resident memory grew while the live heap was flat](bug-resident-memory-follows-bursts.md)
 - [After a restart, a down validator stopped every lane](bug-restart-and-down-validator-stop-all-lanes.md)
 - [Returns that another bank prompted could exhaust a member's quota](bug-returns-exhaust-quota.md)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::watch;
 use vatrena_client::{ReadError, Settled};
 use vatrena_payments::{Decision, Payment};
 use vatrena_types::{
@@ -22,22 +22,23 @@ const FEED_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct ResolutionWaiters {
     is_feed_attached: AtomicBool,
-    channels: Mutex<HashMap<Digest, oneshot::Sender<SettlementReceipt>>>,
+    channels: Mutex<HashMap<Digest, watch::Sender<Option<SettlementReceipt>>>>,
 }
 
 /// Receives the resolution of one transaction from the feed.
 pub(crate) struct ResolutionWaiter<'a> {
     waiters: &'a ResolutionWaiters,
     transaction_id: Digest,
-    receiver: oneshot::Receiver<SettlementReceipt>,
+    /// `None` only while it is dropped.
+    receiver: Option<watch::Receiver<Option<SettlementReceipt>>>,
 }
 
 impl ResolutionWaiters {
-    /// Call it before `transaction` is sent, so that the feed cannot have passed its resolution.
+    /// Call it before `transaction` is sent or its resolution is looked up, so that the feed cannot have passed its resolution.
     pub fn create_waiter(&self, transaction: &Transaction) -> Option<ResolutionWaiter<'_>> {
         (transaction.is_instant_payment() && self.is_feed_attached.load(Relaxed)).then(|| {
-            let (transaction_id, (sender, receiver)) = (transaction.get_id(), oneshot::channel());
-            self.channels.lock().insert(transaction_id, sender);
+            let (transaction_id, mut channels) = (transaction.get_id(), self.channels.lock());
+            let receiver = Some(channels.entry(transaction_id).or_default().subscribe());
             ResolutionWaiter {
                 waiters: self,
                 transaction_id,
@@ -47,9 +48,22 @@ impl ResolutionWaiters {
     }
 }
 
+impl ResolutionWaiter<'_> {
+    /// Returns `None` if the feed has not delivered the resolution within `timeout`.
+    async fn receive_resolution(mut self, timeout: Duration) -> Option<SettlementReceipt> {
+        let resolution = self.receiver.as_mut()?.wait_for(Option::is_some);
+        let resolution = tokio::time::timeout(timeout, resolution).await;
+        resolution.ok()?.ok()?.clone()
+    }
+}
+
 impl Drop for ResolutionWaiter<'_> {
     fn drop(&mut self) {
-        self.waiters.channels.lock().remove(&self.transaction_id);
+        self.receiver = None;
+        let mut channels = self.waiters.channels.lock();
+        if (channels.get(&self.transaction_id)).is_some_and(watch::Sender::is_closed) {
+            channels.remove(&self.transaction_id);
+        }
     }
 }
 
@@ -89,7 +103,7 @@ impl Sender {
                 .lock()
                 .remove(&entry.transaction.get_id());
             if let Some(channel) = channel {
-                _ = channel.send(entry.clone());
+                _ = channel.send(Some(entry.clone()));
             }
         }
     }
@@ -117,11 +131,16 @@ impl Sender {
             }
             let rules = self.get_genesis().get_rules();
             let timeout = Duration::from_millis(rules.get_instant_timeout_ms()) + FEED_TIMEOUT;
-            if let Some(mut waiter) =
-                waiter.take_if(|waiter| waiter.transaction_id == reservation.get_id())
-                && let Ok(Ok(resolution)) =
-                    tokio::time::timeout(timeout, &mut waiter.receiver).await
-            {
+            let resolution =
+                match waiter.take_if(|waiter| waiter.transaction_id == reservation.get_id()) {
+                    Some(waiter) => waiter.receive_resolution(timeout).await,
+                    // The resendings of payments to a bank that does not answer hold their permits for seconds.
+                    None if self.resolution_permits.available_permits() == 0 => {
+                        Box::pin(self.receive_earlier_resolution(&reservation, timeout)).await?
+                    }
+                    None => None,
+                };
+            if let Some(resolution) = resolution {
                 settled.holders.push(resolution);
                 continue;
             }
@@ -132,6 +151,25 @@ impl Sender {
                 .push(resolution.map_err(SendError::Unresolved)?);
         }
         Ok(())
+    }
+
+    /// Returns the resolution of a `reservation` that an earlier attempt has made, by one lookup or from the feed.
+    /// Returns `None` without a feed, or after `timeout`.
+    async fn receive_earlier_resolution(
+        &self,
+        reservation: &Transaction,
+        timeout: Duration,
+    ) -> Result<Option<SettlementReceipt>, SendError> {
+        let Some(waiter) = self.waiters.create_waiter(reservation) else {
+            return Ok(None);
+        };
+        let permit = self.lookup_permits.acquire().await;
+        let result = (self.client.get_follow_up(reservation, FollowUp::Resolution)).await;
+        drop(permit);
+        Ok(match result.map_err(SendError::Unresolved)? {
+            None => waiter.receive_resolution(timeout).await,
+            resolution => resolution,
+        })
     }
 
     /// Adds the present resolution of each reservation among the holders of `settled` to them.

@@ -126,7 +126,7 @@ pub struct Sender {
     answer_queue: Arc<SubmissionQueue>,
     /// Another bank prompts returns and refusals of recalls, so they must not delay payments.
     prompted_queue: Arc<SubmissionQueue>,
-    lookup_permits: Arc<Semaphore>,
+    pub(crate) lookup_permits: Arc<Semaphore>,
     /// A wait for a resolution lasts seconds, so it must not delay lookups.
     pub(crate) resolution_permits: Arc<Semaphore>,
     pub(crate) waiters: Arc<ResolutionWaiters>,

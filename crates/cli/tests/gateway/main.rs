@@ -7,6 +7,7 @@ mod hub;
 mod large_payloads;
 mod lookups;
 mod readiness;
+mod resendings;
 mod round_trips;
 
 use harness::changes::{prepare_change, submit_change};
