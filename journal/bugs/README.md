@@ -838,6 +838,7 @@ See [the lease](../freshness-lease.md).
 - [`vatrena status` failed on a later finding code](bug-status-fails-on-unknown-finding.md)
 - [`status --dir` reported another node](bug-status-reports-another-node.md)
 - [The status allowed the stop of the only validator with disk space](bug-stop-check-ignores-full-disks.md)
+- [A planned stop or a suspension left a quorum that needed a full disk](bug-stop-check-ignores-needed-full-holder.md)
 - [A stranger could make a node degraded](bug-stranger-raises-findings.md)
 - [A suspended member was an anonymous, healthy follower](bug-suspended-member-reported-as-follower.md)
 - [Throughput was 0 while the log was dated ahead](bug-throughput-zero-while-dated-ahead.md)

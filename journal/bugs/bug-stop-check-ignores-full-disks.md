@@ -8,7 +8,7 @@
 
 **Fix.** A validator now reports a lack of space with its storage faults. The spare count leaves one validator that accepts payments, and the finding `validator_disks_full` names the full ones when they are what limits it. `--check-stop` fails on the last validator with space, and still passes on a full one, whose operator must be able to enlarge its disk.
 
-**Tests.** `only_validator_with_disk_space_may_not_fail` in `crates/cli/tests/monitoring/tolerance.rs`, and `spare_count_leaves_one_validator_with_disk_space`.
+**Tests.** `only_validator_with_disk_space_may_not_fail` in `crates/cli/tests/monitoring/tolerance.rs`, and `spare_count_leaves_a_quorum_with_disk_space`, since [one validator was too few](bug-stop-check-ignores-needed-full-holder.md).
 
 **Cost.** A full validator sends one more byte to each peer four times a second. One that lies about its space lowers the spare count by at most one.
 

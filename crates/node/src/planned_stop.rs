@@ -48,7 +48,7 @@ impl PlannedStop {
     }
 }
 
-/// Fails if, without the node of `report`, more than f validators would be faulty or none would accept payments.
+/// Fails if, without the node of `report`, more than f validators would be faulty or no quorum would have disk space.
 pub fn check_planned_stop(report: &StatusReport) -> Result<()> {
     let Some(tolerance) = &report.tolerance else {
         return Ok(());
@@ -75,10 +75,14 @@ pub fn check_planned_stop(report: &StatusReport) -> Result<()> {
         "do not stop this validator now: {faulty_count} would be faulty, and the network tolerates {}",
         tolerance.tolerated_count
     );
-    let mut accepting_indexes = report.iter_accepting_indexes();
+    let accepting_count = (report.iter_accepting_indexes())
+        .filter(|&index| !report.is_own_index(index))
+        .count();
+    // The operator of a full validator must be able to enlarge its disk.
     ensure!(
-        report.api.lacks_disk_space || accepting_indexes.any(|index| !report.is_own_index(index)),
-        "do not stop this validator now: no other validator is known to have disk space for payments"
+        report.api.lacks_disk_space || accepting_count >= report.quorum,
+        "do not stop this validator now: payments can need disk space on {} validators, and {accepting_count} of the others are known to have it",
+        report.quorum
     );
     Ok(())
 }

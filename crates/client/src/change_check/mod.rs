@@ -87,7 +87,8 @@ pub async fn check_change(
     Ok(())
 }
 
-/// Fails if a ready validator has disk space for payments, and none of the next committee has.
+/// Fails if the change makes the ready validators with disk space fewer, or the quorum larger, and
+/// a quorum of the next committee needs a full one. That may have no share left for the others' lanes.
 fn check_disk_space(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     let accepts_payments = |name: &AccountId| {
         let status = statuses.get(name);
@@ -101,9 +102,16 @@ fn check_disk_space(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
                 .map(AccountId::as_str),
         )
     });
+    let [quorum, next_quorum] = [&proposal.current, &proposal.next]
+        .map(|genesis| genesis.iter_active_members().count() / 2 + 1);
+    let has_full_member = (proposal.next.iter_active_members()).any(|(_, entry)| {
+        (statuses.get(&entry.name)).is_some_and(|status| status.lacks_disk_space)
+    });
+    let is_worse = next_names.len() < names.len() || next_quorum > quorum;
     ensure!(
-        names.is_empty() || !next_names.is_empty(),
-        "the change leaves no validator that accepts payments: of the ready validators, only these \
+        names.is_empty() || next_names.len() >= next_quorum || !has_full_member || !is_worse,
+        "the change can leave no validator that accepts payments, since its quorum of {next_quorum} \
+         needs a full disk: of the ready validators, only these \
          report disk space for them: {}; free space on another one, or submit with \
          --allow-full-disks; nothing was sent",
         names.join(", ")

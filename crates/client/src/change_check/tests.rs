@@ -200,10 +200,15 @@ fn byzantine_validator_cannot_prevent_its_removal() {
 }
 
 #[test]
-fn full_disks_prevent_only_the_removal_of_the_last_ready_validator_with_space() {
+fn full_disks_prevent_only_the_removal_of_a_validator_with_space_that_a_quorum_needs() {
     let mut fixture = Fixture::new(4);
-    (0..2).for_each(|member| fixture.get_readiness(member).lacks_disk_space = true);
+    fixture.get_readiness(0).lacks_disk_space = true;
     fixture.check_removal(3, &[]).unwrap();
+    fixture.get_readiness(1).lacks_disk_space = true;
+    assert_refused(
+        fixture.check_removal(3, &[]),
+        "space for them: member-2, member-3;",
+    );
     fixture.get_readiness(2).lacks_disk_space = true;
     assert_refused(fixture.check_removal(3, &[]), "space for them: member-3;");
     fixture.check_removal(0, &[]).unwrap();

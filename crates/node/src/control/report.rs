@@ -68,7 +68,7 @@ pub struct StorageFaults {
     /// The validator is behind in storing, executing or indexing the finalized blocks, so it signs no current results.
     #[serde(default)]
     pub is_lagging: bool,
-    /// The validator refuses payments for lack of disk space. It still votes, and stores the batches of others.
+    /// The validator refuses payments for lack of disk space. It still votes, and stores the batches of lanes that have a share left.
     #[serde(default)]
     pub lacks_disk_space: bool,
     /// The validator may have missed messages in a stall, and votes again only once its peers have answered.

@@ -22,7 +22,7 @@ pub struct Arguments {
     /// The files from `change approve`
     #[arg(required = true)]
     approvals: Vec<PathBuf>,
-    /// Submit the change even if only validators that it suspends or removes report disk space for payments
+    /// Submit the change even if the next quorum then needs a validator without disk space for payments
     #[arg(long)]
     allow_full_disks: bool,
     /// Submit the change even if a node that it suspends, removes or replaces may have the only copy of a block

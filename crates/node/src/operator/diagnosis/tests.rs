@@ -447,10 +447,11 @@ fn ids_that_fill_the_disk_are_reported_only_without_a_window() {
 }
 
 #[test]
-fn spare_count_leaves_one_validator_with_disk_space() {
+fn spare_count_leaves_a_quorum_with_disk_space() {
     for (full_count, expected_spare_count, expected_findings) in [
-        (2, 2, &[][..]),
-        (3, 1, &["validator_disks_full bank-1 bank-2 bank-3"]),
+        (0, 2, &[][..]),
+        (1, 1, &["validator_disks_full bank-1"]),
+        (2, 0, &["validator_disks_full bank-1 bank-2"]),
         (4, 0, &["validator_disks_full bank-1 bank-2 bank-3 bank-4"]),
     ] {
         let mut report = create_report(5);

@@ -49,10 +49,12 @@ impl Diagnosis<'_> {
         self.report.tolerance = Some(tolerance);
     }
 
-    /// Reports the validators without disk space if they, and not the faults, limit how many more may fail.
+    /// Reports the validators without disk space if they, and not only the faults, halve how many more may fail.
     fn check_full_disks(&mut self, tolerance: &Tolerance) {
         let faulty_count = *tolerance.count_faulty().end();
-        if tolerance.spare_count + faulty_count >= tolerance.tolerated_count {
+        if tolerance.spare_count + faulty_count >= tolerance.tolerated_count
+            || 2 * tolerance.spare_count > tolerance.tolerated_count
+        {
             return;
         }
         let parties = self
@@ -60,7 +62,7 @@ impl Diagnosis<'_> {
         let finding = Finding::new_degraded(
             Code::ValidatorDisksFull,
             format!(
-                "These validators refuse payments for lack of disk space. Validators that accept payments: {}.",
+                "These validators refuse payments for lack of disk space, and may stop storing those of others. Validators that accept payments: {}.",
                 self.report.iter_accepting_indexes().count()
             ),
             "Stop no validator that has disk space. Ask these members to free some, or to enlarge their disks.",
@@ -114,10 +116,11 @@ fn measure_tolerance(report: &StatusReport) -> Tolerance {
     let (max_count, tolerated_count) = (min_count + unknown_count, (members.len() - 1) / 2);
     let untimely_count = min_count - down_count - byzantine_count;
 
-    // A full disk is no fault, but payments need one validator that accepts them.
+    // A full disk is no fault, but it may have no share left for a lane, whose batches a quorum must hold.
+    let accepting_count = report.iter_accepting_indexes().count();
     let spare_count = tolerated_count
         .saturating_sub(max_count)
-        .min(report.iter_accepting_indexes().count().saturating_sub(1));
+        .min(accepting_count.saturating_sub(report.quorum));
     let outlook = match spare_count {
         _ if min_count > tolerated_count => "exceeded".to_owned(),
         _ if max_count > tolerated_count => "possibly exceeded".to_owned(),
