@@ -40,8 +40,19 @@ That is why stalls below the threshold are not simply added up: verifying a peer
 **Tests.** `crates/consensus/tests/rules/short_stalls.rs`. `stalls_of_under_half_the_reconnection_time_restart_the_silence_of_a_peer` was the expected failure. Its stalls now cause an interruption, so it answers whichever nonce is current.
 An older test required that two stalls of 700 ms be ignored, which was the bug; that row now has stalls below the threshold. The new rules were not provoked on real processes.
 
-**Search.** No fork in 10,000 seeds of the protocol simulator from 1,710,000,000, 3,000 with a change from 1,720,000,000, and 300 of the node simulator from 1,730,000,000. Seed 1710007692, which has no stall and no recovery, blamed a correct leader.
-No seed found the old faults either, so these runs show only that the new rules break nothing else.
+**Search.** No seed forked. None found the old faults either, so these runs show only that the new rules break nothing else.
+
+| Simulator | Seeds | Failures |
+|---|---|---|
+| Protocol | 10,000 from 1,710,000,000, and 20,000 from 1,711,000,000 | 3 |
+| Protocol, with a change | 3,000 from 1,720,000,000 | 0 |
+| Protocol, with long pauses, crashes and a twin | 250 each with 3 and 5 validators | 0 |
+| Node | 300 from 1,730,000,000 | 0 |
+
+All three fail identically without this fix, and their causes are not established. 1710007692 blames a correct leader, and 1711001638 settles a batch late.
+1711017521 commits a timestamp above the checker's bound after two steps of all clocks in a row. They had lasted over `startup_timeout_ms` and 1/100 of their size, so the checker may be wrong.
+
+In 83 tests of real processes on an overloaded host, no short stalls added up to an interruption. Of 487 connections that a peer closed outside a recovery, 11 were untimely.
 
 **Cost.** Availability, on a host whose control thread has a short stall at least every 66 s:
 
