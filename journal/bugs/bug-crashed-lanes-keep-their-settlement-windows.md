@@ -19,3 +19,10 @@ Not built: scaling the window by the number of connected validators. The 31 that
 **Tests.** `lanes_that_take_over_clients_admit_the_load_while_settlement_pauses_for_the_target_delay` in `crates/load-control/tests/closed_loop` had a commit p99 of 2,267 ms against its bound of 500. `lane_exceeds_its_own_settlement_window_only_within_that_of_the_ledger` checks the bounds.
 
 **Cost.** After a crash, as much can wait for a slow survivor as without one. In `lanes_that_take_over_clients_follow_the_slowest_executor_of_the_quorum`, the longest lag rose from 7.57 to 7.75 s. The fix has not run on separate hosts.
+
+`slow-execution-stops-payments` has two of five down. Its last pair of runs below shared the cores with a large test run, and the new build then missed the case's limit of 1,000.
+
+| | Before | After |
+|---|---|---|
+| Longest settlement lag, s | 7.0; 7.2; 7.4; 8.5; 7.9; 14.3 | 7.4; 8.0; 10.0; 7.6; 8.9; 14.5 |
+| Payments a second in the worst 10 s | 3,261; 2,714; 2,545; 1,871; 3,109; 1,914 | 4,000; 3,363; 2,617; 2,978; 2,694; 855 |

@@ -8,7 +8,7 @@
 
 **Fix.** The spare count, `--check-stop` and `change submit` now need a quorum with disk space. That suffices, since the round robin of the disk shares admits one lane of any quorum at all holders. A change is refused only if it makes those validators fewer, or the quorum larger. `validator_disks_full` is reported once full disks and faults have halved the spare count.
 
-**Tests.** `spare_count_leaves_a_quorum_with_disk_space` and `full_disks_prevent_only_the_removal_of_a_validator_with_space_that_a_quorum_needs` replace tests that asserted the false assumption.
+**Tests.** `spare_count_leaves_a_quorum_with_disk_space` and `full_disks_prevent_only_the_removal_of_a_validator_with_space_that_a_quorum_needs` replace tests that asserted the false assumption. Both failed without the fix, and the finder's script now passes for the stop and for the suspension.
 
 **Cost.** The checks also refuse when the full validator would have stored the batches, or is full only for its own lane. In a committee of three or four, one full disk makes the others `degraded`.
 
