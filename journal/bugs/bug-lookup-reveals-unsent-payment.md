@@ -15,3 +15,6 @@ In Rust, a lookup that reaches a connection counts as sending. The other lookups
 **Tests.** `test_the_lookup_before_a_refusal_has_no_valid_transaction` and `payment_that_only_a_lookup_has_given_to_a_validator_is_not_reported_as_unsent` failed without the fix.
 
 **Cost.** One more signature per refusal. With only the scope `submit`, those two Python calls learn the outcome of a refused transaction only if the same bytes have one.
+
+**A bug in the fix,** found by another model: that `NotSentError` counted as the failure of a whole group. `submit_transactions` then never sent the later groups, and `submit_until_final` repeated the refusal until the expiry.
+It is now a final result of one transaction. The test is `test_a_refusal_with_the_scope_submit_stops_no_later_group_and_is_not_repeated`.

@@ -56,7 +56,31 @@ def test_the_lookup_before_a_refusal_has_no_valid_transaction(
     attached = [getattr(request, "transaction", b"") for request in requests]
     expiries_ms = {Transaction.decode_bytes(data).body.expires_at_ms for data in attached if data}
     assert expiries_ms == {0}
-    assert type(error.value.results[0]) is error_type
+    assert isinstance(error.value.results[0], error_type)
+
+
+def test_a_refusal_with_the_scope_submit_stops_no_later_group_and_is_not_repeated(
+    directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    day, key = datetime.now(_EAST_ZONE).date(), SecretKey.load_file(directory / "keys/alice.key")
+    monkeypatch.setattr("vatrena._settlement._MAX_TRANSACTIONS_IN_FLIGHT", 1)
+    with create_client(directory, "submit", time_zone=_WEST_ZONE) as client:
+        early, due = (
+            client.sign_operation(
+                key,
+                "alice",
+                0,
+                Pay("bob", "EUR", 1),
+                details=PaymentDetails(0, reference=reference),
+                business_date=business_date,
+            )
+            for reference, business_date in (("EARLY", day), ("DUE", day - timedelta(days=2)))
+        )
+        with pytest.raises(OutcomeUnknownError) as error:
+            client.submit_transactions([early, due])
+        assert error.value.results[1].is_settled
+        with pytest.raises(NotSentError, match="is after today"):
+            client.submit_until_final(early)
 
 
 def test_the_scope_submit_learns_the_outcome_of_a_payment_that_is_not_due(directory: Path) -> None:

@@ -68,8 +68,13 @@ _MAX_TRANSACTIONS_IN_FLIGHT = 5_000
 # The time between two reads of the head, while this machine's date is later than the network's.
 _HEAD_READ_INTERVAL_S = 0.1
 
+
+class _RefusedError(NotSentError):
+    """A refusal that a repetition does not change, of a payment whose ids cannot be looked up."""
+
+
 # The results that concern one transaction, and say nothing about the others.
-_FINAL_RESULTS = Settlement | ExpiredError | WithheldError | FormatError
+_FINAL_RESULTS = Settlement | ExpiredError | WithheldError | FormatError | _RefusedError
 _INDIVIDUAL_RESULTS = _FINAL_RESULTS | NoEffectError | QuotaExceededError
 
 
@@ -326,7 +331,7 @@ class SettlementCalls(SigningCalls):
             return NotSentError(str(error))
         except OutsideScopeError:
             if key is None:
-                return NotSentError(
+                return _RefusedError(
                     f"{refusal}; whether an earlier call has paid it is unknown, since that lookup "
                     "needs the scope `read-own`, or the payer's key as in `send_payment`"
                 )
