@@ -32,7 +32,8 @@ A longer step only lowers the probability of one in four million. With 2^32, a r
 ## A forged recall
 
 The ledger trusts an original if its index has the 127-bit digest of the block's results. Ids share that key space, so about 2^64 hashes yield an id and a forged header with one digest.
-The sender can then recall a payment that never happened. That moves no money: the hub's return finds no such payment. No test can compute the collision. It stays open.
+The sender can then recall a payment that never happened. That moves no money: the hub's return finds no such payment. It stays open.
+No test can compute the collision, so the expected failure `id_with_the_digest_of_a_forged_block_allows_no_recall` adds the claim that the colliding id would make. The recall then settles.
 
 | Option | Verdict |
 |---|---|

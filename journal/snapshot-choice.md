@@ -20,4 +20,4 @@ A first draft began them at the first connection: after a long partition, the fi
 | Accept an earlier epoch's snapshot from a minority | Rejected. Retired keys can forge one |
 | A snapshot on request | Rejected [before](state-transfer.md#chunks): any peer could cause the writes |
 | **A snapshot just after each change and recovery** | Chosen. Only a majority can cause it, and all nodes take it at the same checkpoint |
-| Switch to a snapshot during a replay | Not built. It would also cover a follower whose only reachable upstream falsely denies, but execution and the API would have to start twice |
+| Switch to a snapshot during a replay | Not built. It would also cover a follower whose only reachable upstream falsely denies, but execution and the API would have to start twice. The expected failure is `false_denial_of_the_only_answering_upstream_causes_no_replay` |

@@ -29,6 +29,6 @@ Release 0.6.0 must also still open the log, and it refuses a record that it cann
 ## What stays undetected
 
 Damage to the records of the last 0.6 s before a power loss. A kill loses nothing, since the watermark is in the page cache. No design with one sync per group can detect damage to the last group,
-and the effect is that of a slightly old disk, which C7 handles as one of the f faults.
+and the effect is that of a slightly old disk, which C7 handles as one of the f faults. The expected failure is `damage_to_a_record_that_was_synced_just_before_a_power_loss_is_a_loss_of_data`.
 
 Comparing the log with the block store was suggested, and proves nothing: catch-up and suspensions put the store ahead of an intact log.

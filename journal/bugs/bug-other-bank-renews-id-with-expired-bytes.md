@@ -33,4 +33,24 @@ f + 1 such answers would report a sending that has renewed nothing, and the id c
 
 **Test.** `expired_resending_of_an_issuer_renews_its_ids_under_any_credential` in `crates/api/src/submission/screening.rs`.
 
-**Open.** The bank of the credited or debited account has those bytes too, so it can renew the issuer's id, by a reading of the code. A validator cannot distinguish its credential from the issuer's.
+**Open.** The bank of the credited or debited account has those bytes too, so it can renew the issuer's id. A validator cannot distinguish its credential from the issuer's.
+
+## A second attempt at a rule
+
+A model looked for a rule again before the release of version 3. It compared the options below by argument, and built none.
+
+Take two runs with the same payment of day 0 and a window of 2 days. On day 2, one validator orders its expired bytes. In the first run the payer has sent them, and in the second that validator has copied them from the log.
+On day 3, the payer sends the id under a new date. In the first run that is a retry, which must not settle. In the second it is a new payment, which should. Both logs have the same bytes, so every rule gives both the same outcome.
+Withholding moves no money, and settling pays twice. A fix must therefore add evidence of the owner's sending to the log.
+
+| Option | Verdict |
+|---|---|
+| Such a renewal withholds only a payment with the same payee and amount | An edited retry then pays twice, and a recurring payment is still withheld |
+| A renewal counts once f + 1 lanes have ordered it | It is such evidence, since one of them has checked the credential. But the index needs a count of lanes for each id, each later rerun is stored 32 times on 64 validators, and anonymous access and issuers stay open |
+| A credential signs the renewal | The full fix. It needs a new kind of transaction in both clients, and the ledger would have to verify credentials |
+| Refuse an issuer's expired bytes from the account's bank | The issuer may use exactly that bank's credential, so its id would end early |
+| Refuse all expired bytes of an issuer | The regression above. The id ends a window after the previous sending, and a retry under a new date then issues twice |
+
+**Bound.** Expired bytes renew only while their business date is accepted, so no other party keeps an id beyond 2W days after that date.
+
+**Tests.** The expected failures `a_validator_cannot_renew_an_id_without_its_owner` in `crates/ledger/tests/ledger/payment_ids.rs`, and `bank_of_the_credited_account_cannot_renew_an_issuers_id` in `crates/api/src/submission/screening.rs`.

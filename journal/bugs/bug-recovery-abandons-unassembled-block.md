@@ -10,4 +10,7 @@
 
 **Test.** `unassembled_block_of_an_old_disk_replaces_a_lost_segment` in crates/node/tests/recovery/stores.rs.
 
-**Cost.** None. A disk that has also lost the checkpoint of its batches is not covered.
+**Cost.** None.
+
+**Open.** A disk that has also lost the checkpoint of its batches is not covered: the decision still ends at block 3 in the expected failure `unassembled_block_replaces_a_lost_segment_without_the_checkpoint_of_its_batches`.
+Indexing only in memory would be worse, by a reading of the code. The next start rebuilds the index above the evicted height, which `apply` has raised, so the decision would keep a block that no node serves. A fix needs `apply` to rebuild the index first.

@@ -425,8 +425,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn expired_resending_of_an_issuer_renews_its_ids_under_any_credential() {
+    /// Returns the forecasts for an expired `Issue` to an account of member 0, under a credential of each member.
+    fn forecast_expired_issuance() -> [Forecast; 2] {
         let mut network = TestNetwork::with_payment_ids(2, Some(3));
         let mut ledger = Ledger::create_genesis(&network.genesis, None).unwrap();
         if !ledger.get_rules().has_version_3() {
@@ -438,6 +438,13 @@ mod tests {
             ledger.set_network(&network.genesis);
         }
         let (date, now_ms) = (Day(100), Day(101).get_start_ms() + 1);
+        let opening = Operation::OpenAccount {
+            account: parse_account("alice"),
+            currency: get_euro(),
+            key: derive_key("alice").get_public_key(),
+        };
+        let opening = network.sign_operation("member-0", 0, opening);
+        ledger.execute_transaction(&opening, 1, &mut UsedIds::default());
         let operation = Operation::Issue {
             account: parse_account("alice"),
             amount: 1,
@@ -461,7 +468,7 @@ mod tests {
         };
         used_ids.add_claim(issuance.get_id_digests()[0], claim);
         let principals = Principals::new(network.genesis.into());
-        let forecasts = ["member-0", "member-1"].map(|member| {
+        ["member-0", "member-1"].map(|member| {
             let grant = Grant::create_unrestricted(body.chain_id, parse_account(member));
             let text = Credential::issue_pem(grant, &[derive_key(member)]);
             let certificate = CertificateDer::from_pem_slice(text.as_bytes()).unwrap();
@@ -469,11 +476,29 @@ mod tests {
             let session = Session::new(0, principal, Arc::default(), Arc::default());
             let ticket = Ticket::new(session.into(), 0, 1);
             forecast_outcome(&ledger, &ticket, &issuance, now_ms, &used_ids)
-        });
+        })
+    }
+
+    #[test]
+    fn expired_resending_of_an_issuer_renews_its_ids_under_any_credential() {
         let payer = Role::Issuer {
             currency: get_euro(),
         };
-        assert_eq!(forecasts, [Forecast::Renewal { payer }; 2]);
+        assert_eq!(
+            forecast_expired_issuance(),
+            [Forecast::Renewal { payer }; 2]
+        );
+    }
+
+    /// A known issue: no credential identifies an issuer. A fix must give the test above one that does.
+    #[test]
+    #[should_panic(expected = "the account's bank renews the issuer's id")]
+    fn bank_of_the_credited_account_cannot_renew_an_issuers_id() {
+        let [forecast, _] = forecast_expired_issuance();
+        assert!(
+            !matches!(forecast, Forecast::Renewal { .. }),
+            "the account's bank renews the issuer's id"
+        );
     }
 
     #[test]

@@ -26,6 +26,23 @@ fn stop_is_safe_only_while_the_network_tolerates_another_fault() {
     wait_for_verdict(&cluster, 0, "can stop now");
 }
 
+/// A known issue: the check reserves nothing. The test repeats it, since a loaded host can fail it for another cause.
+#[test]
+#[should_panic(expected = "both validators may stop")]
+fn only_one_of_two_validators_may_stop_if_the_network_tolerates_one_fault() {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.start_validators();
+    let may_stop = |name| {
+        let output = cluster.run_command(&format!("status --dir {name} --check-stop"));
+        output.exit_code == Some(0)
+    };
+    for _ in 0..100 {
+        wait_until("validator-0 may stop", || may_stop("validator-0"));
+        assert!(!may_stop("validator-1"), "both validators may stop");
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+}
+
 #[test]
 fn leader_resigns_before_it_stops() {
     let mut cluster = Cluster::create_stopped(3);

@@ -325,3 +325,41 @@ fn quorum_that_is_restored_from_old_disks_does_not_fork() {
     // The harness compares each finalized block with the earlier one of its height.
     cluster.run_for(milliseconds(20_000));
 }
+
+/// Returns the timestamp of a finalized block minus a deadline that had passed before its proposal. The leader's clock
+/// is `leader_lag_ms` behind.
+fn measure_timestamp_offset_ms(leader_lag_ms: i64) -> i64 {
+    let mut cluster = Cluster::new(5);
+    let leader = cluster.committee.get_leader(1);
+    cluster.validators[leader].clock_offset_ms = -leader_lag_ms;
+    let mut cluster = settle_cluster(cluster);
+    assert_eq!(cluster.get_leader(0), leader);
+    let (deadline_ms, proposed_height) = (cluster.get_time().wall_ms, Rc::new(Cell::new(None)));
+    let first_height = proposed_height.clone();
+    cluster.filter = Box::new(move |_, _, message| {
+        if let Message::Proposal { header, .. } = message {
+            first_height.set(first_height.get().or(Some(header.height)));
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.run_for(milliseconds(1_000));
+    let block = &cluster.validators[0].stored_blocks[&proposed_height.get().unwrap()];
+    block.timestamp_ms.cast_signed() - deadline_ms.cast_signed()
+}
+
+#[test]
+fn block_that_is_proposed_after_a_deadline_is_dated_after_it_with_exact_clocks() {
+    assert!(measure_timestamp_offset_ms(0) >= 0);
+}
+
+/// A payment whose `expires_at_ms` is that deadline settles in such a block.
+#[test]
+#[should_panic(expected = "before the deadline")]
+fn block_that_is_proposed_after_a_deadline_is_dated_after_it() {
+    let offset_ms = measure_timestamp_offset_ms(400);
+    assert!(
+        offset_ms >= 0,
+        "the block is dated {} ms before the deadline",
+        -offset_ms
+    );
+}

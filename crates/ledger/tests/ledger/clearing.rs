@@ -391,3 +391,35 @@ fn ledger_that_crosses_a_boundary_knows_the_earlier_epoch_like_a_restarted_one()
         );
     }
 }
+
+/// A known issue: ids and executed blocks share the index's key space. No test can compute the collision, so this one
+/// adds the claim that a payment with the colliding id would make.
+#[test]
+#[should_panic(expected = "the claim on an id has authenticated a block")]
+fn id_with_the_digest_of_a_forged_block_allows_no_recall() {
+    let network = TestNetwork::with_payment_ids(2, None);
+    let (mut ledger, mut used_ids) = (create_ledger(), UsedIds::default());
+    let reserve = create_reserve("bob", 5, None);
+    let unsent_payment = sign_operation(&ledger, ("alice", 1), reserve, None, Some(DAY));
+    let forged_receipt = prove_settlement(&network, &unsent_payment, 5, DAY.get_start_ms());
+    let mut recall_payment = |serial, used_ids: &mut UsedIds| {
+        let operation = Operation::Recall {
+            payee: parse_account("bob"),
+            reason: REASON,
+        };
+        let original = Some(Original::from_receipt(&forged_receipt));
+        let recall = sign_operation(&ledger, ("alice", serial), operation, original, Some(DAY));
+        (ledger.execute_transaction(&recall, DAY.get_start_ms(), used_ids)).outcome
+    };
+    assert_eq!(recall_payment(2, &mut used_ids), Outcome::UnknownOriginal);
+    let claim = IdClaim {
+        date: DAY,
+        is_legacy: false,
+    };
+    used_ids.add_claim(forged_receipt.proof.header.compute_index_digest(), claim);
+    assert_ne!(
+        recall_payment(3, &mut used_ids),
+        Outcome::Settled,
+        "the claim on an id has authenticated a block"
+    );
+}

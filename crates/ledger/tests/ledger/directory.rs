@@ -395,21 +395,38 @@ fn a_network_without_a_directory_reports_what_exceeds_the_default_limits() {
     assert!(!exceeds_limits(&network, "member-0", 9, opening));
 }
 
-#[test]
-fn one_customer_leaves_a_part_of_the_pool_to_the_others() {
+/// Lets each of the customers `names` in turn use sequences with gaps, and returns their range counts.
+fn exhaust_ranges<const N: usize>(names: [&str; N]) -> [u32; N] {
     let mut network = OldNetwork::with_genesis_version(vatrena_types::GENESIS_VERSION);
     network.adopt_profiles(vec![MemberProfile {
         max_accounts: 6,
         ..create_profile("member-0", &[], &[])
     }]);
-    let range_counts = ["alice", "bob", "carol", "dave"].map(|name| {
+    names.map(|name| {
         assert_eq!(network.open_account("member-0", name), Settled);
         for index in 1..100 {
             network.use_sequence(name, 3 * index);
         }
         let account = get_account(&network.ledger, name);
         account.sequences.get_range_count()
-    });
+    })
+}
+
+#[test]
+fn one_customer_leaves_a_part_of_the_pool_to_the_others() {
+    let range_counts = exhaust_ranges(["alice", "bob", "carol", "dave"]);
     // Each pool has 24 ranges, and the second one gives an account at most 12.
     assert_eq!(range_counts, [4 + 24, 4 + 12, 4 + 12, 4]);
+}
+
+/// A known issue: a member's accounts share its pools.
+#[test]
+#[should_panic(expected = "another account has taken the ranges")]
+fn range_limit_of_an_account_does_not_depend_on_the_other_accounts() {
+    let ([expected], [_, range_count]) =
+        (exhaust_ranges(["bob"]), exhaust_ranges(["alice", "bob"]));
+    assert_eq!(
+        range_count, expected,
+        "another account has taken the ranges"
+    );
 }

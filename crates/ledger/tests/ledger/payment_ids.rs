@@ -8,12 +8,13 @@ use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_types::Outcome::*;
 use vatrena_types::testing::parse_account;
 use vatrena_types::{
-    IdMask, Operation, Outcome, PaymentDetails, ReasonCode, Transaction, TransactionBody, Uetr,
-    ValidatorIndex,
+    Day, IdMask, IdRetention, Operation, Outcome, PaymentDetails, ReasonCode, Transaction,
+    TransactionBody, Uetr, ValidatorIndex,
 };
 
 use crate::{
-    SIGNING_KEY, create_body, create_ledger, derive_public_key, get_account, parse_currency,
+    SIGNING_KEY, create_body, create_genesis, create_ledger, derive_public_key, get_account,
+    parse_currency,
 };
 
 const VOID: Operation = Operation::Void {
@@ -259,4 +260,49 @@ fn a_payload_for_one_member_pays_no_other_member() {
         };
         run_scenario(&[(create_payment("alice", payee, 10), &details, expected)]);
     }
+}
+
+/// Returns the outcome of a new payment that reuses an id on the day after its window of two days. With
+/// `orders_expired_bytes`, a validator orders the first payment again on the window's last day.
+fn reuse_id_after_its_window(orders_expired_bytes: bool) -> Outcome {
+    let (mut genesis, mut ledger, mut used_ids) =
+        (create_genesis(), create_ledger(), UsedIds::default());
+    genesis.parameters.id_retention_days = IdRetention(Some(2));
+    ledger.set_network(&genesis);
+    let [first, second] = [(Day(100), 1), (Day(103), 2)].map(|(date, amount)| {
+        let body = TransactionBody {
+            expires_at_ms: date.get_start_ms() + 1,
+            ..create_payment("alice", "bob", amount)
+        };
+        let details = PaymentDetails {
+            business_date: Some(date),
+            ..create_details(0, None, Some("1001"))
+        };
+        sign_body(body, &details)
+    });
+    let execution = ledger.execute_transaction(&first, Day(100).get_start_ms(), &mut used_ids);
+    assert_eq!(execution.outcome, Settled);
+    if orders_expired_bytes {
+        ledger.execute_transaction(&first, Day(102).get_start_ms(), &mut used_ids);
+    }
+    let reuse_ms = Day(103).get_start_ms();
+    // Execution loads no claim whose date precedes the horizon.
+    let horizon = ledger.get_rules().compute_claim_horizon(reuse_ms);
+    if used_ids.is_renewal(&first, horizon.get_start_ms()) {
+        used_ids.clear_ids();
+    }
+    (ledger.execute_transaction(&second, reuse_ms, &mut used_ids)).outcome
+}
+
+#[test]
+fn an_id_can_be_reused_after_its_window() {
+    assert_eq!(reuse_id_after_its_window(false), Settled);
+}
+
+/// A known issue: the log does not show whether the owner of an id has submitted the expired bytes.
+#[test]
+#[should_panic(expected = "the expired bytes have renewed the id")]
+fn a_validator_cannot_renew_an_id_without_its_owner() {
+    let outcome = reuse_id_after_its_window(true);
+    assert_eq!(outcome, Settled, "the expired bytes have renewed the id");
 }

@@ -154,6 +154,29 @@ fn hashes_of_a_fork_far_below_the_agreed_block_come_from_a_second_inspection() {
     );
 }
 
+/// Returns whether a decision lists the hash of each kept block of a fork of `block_count` blocks.
+fn lists_all_kept_blocks(block_count: u64) -> bool {
+    let nodes = create_nodes(&create_chain(1), &[Progress::create_uniform(1)]);
+    let mut decision = decide_from_nodes(&nodes).unwrap();
+    let (last_height, hash) = (Height(block_count), decision.agreed.get_hash());
+    decision.chain = Height::iter_range(Height(1)..=last_height)
+        .map(|height| (height, hash))
+        .collect();
+    decision.disputed_ranges = vec![(Height(1), last_height)];
+    decision.list_incomplete_ranges().is_empty()
+}
+
+/// A known issue: the genesis file lists each hash, and its size is limited.
+#[test]
+#[should_panic(expected = "no client can verify the last kept block")]
+fn every_kept_block_of_a_long_fork_stays_verifiable() {
+    assert!(lists_all_kept_blocks(40_000));
+    assert!(
+        lists_all_kept_blocks(40_001),
+        "no client can verify the last kept block"
+    );
+}
+
 #[test]
 fn unreported_blocks_are_abandoned_only_on_request_and_a_second_recovery_restores_them() {
     let nodes = create_nodes(

@@ -815,8 +815,7 @@ fn changes_of_a_store_without_their_objects_come_from_its_backup() {
     assert_eq!(inspection.changes, last.network.genesis.list_changes(0));
 }
 
-#[test]
-fn unassembled_block_of_an_old_disk_replaces_a_lost_segment() {
+fn assert_unassembled_block_replaces_a_lost_segment(has_batch_checkpoint: bool) {
     let (chain, mut nodes) = (create_chain(8), create_nodes(0));
     nodes[0].write_blocks(&chain[1..=3], true);
     nodes[0].seal_blocks(&chain[3], false);
@@ -827,6 +826,10 @@ fn unassembled_block_of_an_old_disk_replaces_a_lost_segment() {
     }
     nodes[0].files.disk = old_disk;
     nodes[0].write_blocks(&chain[4..=4], false);
+    if !has_batch_checkpoint {
+        let path = nodes[0].files.get_path("data/batches/checkpoint");
+        path.remove_file().unwrap();
+    }
     let lost_name = format!("/{0:012}-{0:012}-", 4);
     nodes[0]
         .store
@@ -847,6 +850,63 @@ fn unassembled_block_of_an_old_disk_replaces_a_lost_segment() {
     let digests = nodes[0].list_served_digests(&chain[1..]);
     let mut batches = chain.iter().flat_map(|block| &block.batches);
     assert!(batches.all(|batch| digests.contains(&batch.get_id().digest)));
+}
+
+#[test]
+fn unassembled_block_of_an_old_disk_replaces_a_lost_segment() {
+    assert_unassembled_block_replaces_a_lost_segment(true);
+}
+
+/// A known issue: the checkpoint defines the layout of the index, so `inspect` indexes no batch without it.
+#[test]
+#[should_panic(expected = "the decision ends at block")]
+fn unassembled_block_replaces_a_lost_segment_without_the_checkpoint_of_its_batches() {
+    assert_unassembled_block_replaces_a_lost_segment(false);
+}
+
+/// Returns the check's result for a disk from just after a recovery. No checkpoint lists its store's later segments.
+fn check_old_disk_after_a_recovery(damages_segments: bool) -> Option<bool> {
+    let (random, mut chain) = (&mut StdRng::seed_from_u64(0), create_chain(4));
+    let mut nodes = create_nodes(0);
+    nodes[0].write_blocks(&chain[1..], true);
+    let (decision, _) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+    nodes[0].apply_decision(&decision).unwrap();
+    nodes[0].seal_blocks(&chain[4], false);
+    let store = nodes[0].store.clone();
+    let (old_disk, listed_objects) = (
+        nodes[0].files.disk.copy_disk(0),
+        store.objects.lock().clone(),
+    );
+    chain.push(create_continued_block(&chain[4], &decision, random));
+    nodes[0].write_blocks(&chain[5..], true);
+    nodes[0].seal_blocks(&chain[5], false);
+    nodes[0].files.disk = old_disk;
+    let later_objects = std::mem::replace(&mut *store.objects.lock(), listed_objects);
+    for (name, contents) in later_objects {
+        if name.starts_with("log/") && parse_heights(&name).contains(&5) {
+            store.objects.lock().insert(name.clone(), contents);
+            if damages_segments {
+                store.damage_object(&name, 9);
+            }
+        }
+    }
+    let mut node = nodes[0].start_node();
+    (node.worker).run_round(Duration::ZERO, None, DiskSpace::default());
+    node.worker.is_disk_outdated()
+}
+
+#[test]
+fn unlisted_segment_shows_an_old_disk_after_a_recovery() {
+    assert_eq!(check_old_disk_after_a_recovery(false), Some(true));
+}
+
+/// A known issue: a segment's name does not show whether a recovery has abandoned it.
+#[test]
+#[should_panic(expected = "the old disk passes the check")]
+fn damaged_unlisted_segment_shows_an_old_disk_after_a_recovery() {
+    let result = check_old_disk_after_a_recovery(true);
+    assert_ne!(result, Some(false), "the old disk passes the check");
 }
 
 #[test]

@@ -200,3 +200,24 @@ fn rewrite_replaces_all_records_and_an_interrupted_one_changes_nothing() {
         [&b"checkpoint"[..], &large_record, b"last"]
     );
 }
+
+/// A known issue: a power loss can revert the unsynced watermark, and the damage then looks like a torn write.
+#[test]
+#[should_panic(expected = "the loss of a synced record is undetected")]
+fn damage_to_a_record_that_was_synced_just_before_a_power_loss_is_a_loss_of_data() {
+    let (intact_disk, _) = create_synced_log();
+    for seed in 0..20 {
+        let disk = intact_disk.copy_disk(seed);
+        let (mut wal, _) = open_wal(&disk);
+        wal.append_record(b"vote").unwrap();
+        wal.sync_records().unwrap();
+        let size_bytes = wal.get_size_bytes() as usize;
+        drop(wal);
+        disk.lose_power();
+        edit_segment(&disk, |contents| contents[size_bytes - 1] ^= 1);
+        assert!(
+            has_loss_record(&open_wal(&disk).1),
+            "the loss of a synced record is undetected with seed {seed}"
+        );
+    }
+}

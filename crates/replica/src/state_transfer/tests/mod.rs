@@ -350,6 +350,14 @@ fn silence_of_the_only_upstream_is_no_denial() {
     State::new().assert_completes(&[Behavior::Late], 0, 4 * STALL_TIMEOUT);
 }
 
+/// A known issue: the decision to replay is final, and an upstream that is down looks like a slow one.
+#[test]
+#[should_panic(expected = "was declined")]
+fn false_denial_of_the_only_answering_upstream_causes_no_replay() {
+    let sources = [Behavior::WithoutSnapshot, Behavior::Late];
+    State::new().assert_completes(&sources, 0, 4 * STALL_TIMEOUT);
+}
+
 /// The other new host has no snapshot, and the last two sources are the stopped hosts.
 #[test]
 fn replaced_nodes_do_not_count_toward_the_majority_of_sources() {
