@@ -23,7 +23,7 @@ That choice is made for each member, since every release from 0.2.0 on bound a b
 
 ## What went wrong
 
-- **`statement` showed empty names.** It spooled the encoded transactions, which dropped the attached plaintext. Three existing tests and an independent tester found it.
+- **`statement` showed empty names.** It spooled the encoded transactions, which dropped the attached plaintext. Three existing tests and another model found it.
 - **An idle client used a replaced key.** We had assumed that a client learns of a change when it connects, but an idle one sends before it hears anything. The holder of a stolen credential read that payment.
   A client now reads the head first unless it has verified a block of the last 10 s. A read before every payment would cost Δ each time; under load, the receipts are such blocks.
 - **A needless leak.** The first version also looked up the unkeyed binding of a file without a batch id, in case an earlier release had stored one. A run against the 0.5.0 program showed that none had, so the lookup only showed a node the file's digest.

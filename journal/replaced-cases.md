@@ -1,6 +1,6 @@
 # Reproductions that a fix outdated
 
-Each bug of 0.4.0 and 0.5.0 that a tester found has a script that reproduces it on the released programs. The scripts are not in this repository.
+Each bug of 0.4.0 and 0.5.0 that a model found by testing has a script that reproduces it on the released programs. The scripts are not in this repository.
 
 ## At 0.5.0
 

@@ -1,6 +1,6 @@
 # State that outlives its epoch
 
-Since changes [no longer restart a node](changes-without-a-restart.md), nothing resets a thread's state for it. Testers found six bugs of that kind in 0.6.0.
+Since changes [no longer restart a node](changes-without-a-restart.md), nothing resets a thread's state for it. Models found six bugs of that kind in 0.6.0.
 This is the result of reading every thread of [the node](../crates/node/README.md) for the rest. **Bold** marks what was changed.
 
 A thread takes the membership after an input and before it handles that, so it is never behind the sender. Three things remain possible, and caused the bugs:

@@ -8,7 +8,7 @@
 
 **Fix.** It proves the retirement as soon as a validator reports it, and waits for the deadline only otherwise.
 
-**Open.** Python generates no sequence. If its caller passes a retired one, it waits for any deadline, and the outcome stays unknown. `test_payment_under_a_skipped_sequence_is_rejected` is expected to fail.
+**Python** generates no sequence. If its caller passed a retired one, the outcome stayed unknown, which [has since been fixed](bug-python-skipped-sequence-is-unknown.md).
 
 **Tests.** `skipped_sequence_does_not_wait_for_the_deadline` in `crates/cli/tests/attempts.rs`.
 

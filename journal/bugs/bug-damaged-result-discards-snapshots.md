@@ -12,7 +12,7 @@ Two attempts failed. Both resumed at the snapshot at once, and listed the absent
 
 - The first did not ask for evidence of damage. After the loss of `batches/gap` during a backfill, it counted records that the node never had as held. The node simulator failed on it with a panic, which was an older bug:
   the scan read an index entry that was erased only in memory as an intact record of no bytes.
-- The second was committed, and a tester broke it. If every node had lost the same record, nothing computed it again. The rebuild of the id index waited for it, and execution for the index, so the ledger halted.
+- The second was committed, and another model broke it. If every node had lost the same record, nothing computed it again. The rebuild of the id index waited for it, and execution for the index, so the ledger halted.
 
 **Test.** `restart_resumes_at_the_snapshot_above_a_corrupt_result_record`, `result_record_that_is_corrupt_on_every_node_is_computed_again` and `a_record_whose_entry_is_erased_in_memory_fails_the_scan`.
 

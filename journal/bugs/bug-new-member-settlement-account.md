@@ -7,7 +7,7 @@ Found by a model that wrote none of the code.
 **Cause.** Names were reserved only for present members, and a name is known before the change that needs it.
 
 **First fix, removed.** The change renamed the customer's account, and its name passed to the new holder. Signatures, sequences, ids, receipts, feeds and scopes all assume that a name denotes one account
-for ever. Testers found five bugs in it: [a replay](bug-renamed-account-replay.md), [a rerun that paid twice](bug-reopened-name-rerun-paid-twice.md), [a rejected transaction that executed](bug-rejected-transaction-executes-for-new-issuer.md),
+for ever. Models found five bugs in it: [a replay](bug-renamed-account-replay.md), [a rerun that paid twice](bug-reopened-name-rerun-paid-twice.md), [a rejected transaction that executed](bug-rejected-transaction-executes-for-new-issuer.md),
 [lost receipts](bug-renamed-account-lookup-absent.md) and [a leak](bug-next-holder-reads-renamed-payments.md). No release had it.
 
 | Option | Verdict |

@@ -10,4 +10,4 @@
 
 **Test.** `a_disk_that_its_store_has_not_vouched_for_needs_peers_whose_disks_are_checked` in `crates/consensus/tests/rules/recovery.rs`. Its row with three checked answers and one other asserted the veto. It now requires the start, and a new row requires a wait with two checked answers and four others.
 
-**Cost.** The same tester then showed what the veto had caught by chance. Two of three validators return to old disks, the store of one is down, and the third has missed the later blocks. If all start together, the chain now forks, as it does in 0.6.0, and as it did with the veto if the validator whose store answers starts late. That takes more than f faults, and the halt took only one, so the fix stays. [The certificate of the store's block](bug-lagging-peer-vouches-for-old-disks.md) now closes it, since a liar cannot forge that.
+**Cost.** The same model then showed what the veto had caught by chance. Two of three validators return to old disks, the store of one is down, and the third has missed the later blocks. If all start together, the chain now forks, as it does in 0.6.0, and as it did with the veto if the validator whose store answers starts late. That takes more than f faults, and the halt took only one, so the fix stays. [The certificate of the store's block](bug-lagging-peer-vouches-for-old-disks.md) now closes it, since a liar cannot forge that.

@@ -11,5 +11,5 @@ Afterwards a confirmed receipt was invalid, and an abandoned payment was settled
 
 **Test.** `second_recovery_does_not_restore_abandoned_blocks_once_the_network_has_continued`.
 
-**Limit.** If the members begin again after `apply --abandon-unreported`, and before the network has continued, the second decision restores the abandoned blocks only up to the first one that is evicted or follows a change: 311 of 418 in the tester's run.
+**Limit.** If the members begin again after `apply --abandon-unreported`, and before the network has continued, the second decision restores the abandoned blocks only up to the first one that is evicted or follows a change: 311 of 418 in one run.
 The operator had abandoned those explicitly. `decide` said that it kept every finalized block, and now excepts those that an earlier recovery has abandoned.

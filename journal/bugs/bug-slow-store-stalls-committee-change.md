@@ -8,6 +8,6 @@
 
 **Fix.** It handles only the new epochs. The start has handled the earlier ones, as far as the disk has their blocks.
 
-**Test.** `a_new_epoch_needs_no_evicted_boundary` in crates/node/src/epochs.rs covers the two functions. The tester's script covers their caller.
+**Test.** `a_new_epoch_needs_no_evicted_boundary` in crates/node/src/epochs.rs covers the two functions. The reproduction script covers their caller.
 
 **Cost.** None.

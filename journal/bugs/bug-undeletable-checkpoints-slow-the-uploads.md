@@ -2,7 +2,7 @@
 
 **Found by** a model that wrote none of the code.
 
-**Symptom.** Checkpoint n sent about n deletions. With 20 ms per request, the backlog was 98 s after 120 s. Two testers found it.
+**Symptom.** Checkpoint n sent about n deletions. With 20 ms per request, the backlog was 98 s after 120 s. Two models found it.
 
 **Cause.** Each commit listed all checkpoints and tried to delete all but the newest. Each backup did the same with the parts, and each probe listed all checkpoints.
 
