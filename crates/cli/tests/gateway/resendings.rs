@@ -5,8 +5,8 @@ use vatrena_gateway::hub_client::format_answer;
 use crate::harness::changes::{prepare_change, submit_change};
 use crate::hub::*;
 
-/// Exceeds the resolutions that a gateway polls at once.
-const UNANSWERED_COUNT: usize = 200;
+/// Exceeds twice the resolutions that a gateway polls at once, since a poll ends after half of the test's timeout.
+const UNANSWERED_COUNT: usize = 300;
 
 /// Returns one message with the instant payments `T0`, `T1` and so on.
 fn format_instant_payments(count: usize) -> String {
@@ -29,7 +29,7 @@ async fn resendings_get_their_final_statuses_while_many_others_await_an_answer()
     let mut creditor = Hub::open_connection(&devnet, 1).await;
     let spawn_request = |message: &String| {
         let (client, message) = (debtor.client.clone(), message.clone());
-        tokio::spawn(async move { client.post_message(message).await.unwrap() })
+        tokio::spawn(async move { client.post_message(message).await })
     };
     // The preceding requests usually have their receipts once a later payment has settled.
     let settle_payment = async |id| {
@@ -49,7 +49,10 @@ async fn resendings_get_their_final_statuses_while_many_others_await_an_answer()
     settle_payment("P2").await;
     let answer = format_answer("ANSWERED", BIC_A, None);
     assert_eq!(creditor.post_message(&answer).await, "ACSC");
-    assert_eq!(parse_status(&early_resending.await.unwrap()), "ACSC");
+    assert_eq!(
+        parse_status(&early_resending.await.unwrap().unwrap()),
+        "ACSC"
+    );
     assert_eq!(debtor.post_message(&payment).await, "ACSC");
 
     let late_answer = format_answer("T0", BIC_A, None);
