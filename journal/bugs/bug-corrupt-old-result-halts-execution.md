@@ -15,6 +15,9 @@
 
 **Open.** Only nodes that replay sign the block again. If fewer than a quorum halt, and the others are no quorum either, the replay waits at that block. This is by a reading of the code.
 
+A record that execution does not need stays unreadable: new payments settled, while `lookup` and `log --transactions` failed in three tries each. The expected failure is `old_result_record_that_only_a_lookup_needs_and_no_node_has_is_computed_again`.
+Its first version failed for another cause: no run of the id index covered the record, so execution halted as above. A replay at a failed lookup would let one request restart a quorum.
+
 **Test.** `old_result_record_that_every_index_needs_and_no_node_has_is_computed_again` in crates/cli/tests/state_transfer.rs, and `only_a_stall_with_new_blocks_and_without_new_results_is_a_halt`.
 
 **Cost.** One restart, and a replay that usually begins at height 1.

@@ -17,7 +17,7 @@ const WIPED: &str = "validator-0";
 const FOLLOWER: &str = "follower";
 const OLD_PAYMENT: &str = "pay --from alice --to member-0.EUR --amount 10 --reference OLD";
 
-/// Starts three validators whose snapshots cover a payment with an id, and some without.
+/// Starts the validators, whose snapshots cover a payment with an id, and some without.
 fn start_with_history(cluster: &mut Cluster) {
     for name in cluster.list_validators() {
         cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 2);
@@ -333,28 +333,34 @@ fn result_record_that_is_corrupt_on_every_node_is_computed_again() {
     cluster.run_command(pay).assert_exit(0);
 }
 
+/// Stops the node, and corrupts the record of `height` below the checkpoint at which its next start scans.
+fn corrupt_old_result_record(cluster: &mut Cluster, name: &str, height: Height) {
+    cluster.stop_node(name, Signal::TERM);
+    let directory = NodeDirectory(cluster.get_path(name));
+    let results_directory = directory.get_results_directory();
+    // An opening that rebuilds the index writes a checkpoint, so no later start scans the corrupt record.
+    let store = HeightStore::open_with_segment_bytes(&results_directory, 4096).unwrap();
+    let record = store.get_record(Height(1)).unwrap().unwrap();
+    for _ in 0..=4096 / record.len() {
+        store.put_record(Height(1), &record).unwrap();
+    }
+    store.sync_records().unwrap();
+    drop(store);
+    _ = fs::remove_file(results_directory.join("checkpoint"));
+    drop(HeightStore::open(&results_directory).unwrap());
+    flip_record_bit(cluster, name, height);
+    let store = HeightStore::open(&results_directory).unwrap();
+    assert!(store.is_corrupt(height));
+}
+
 #[test]
 fn old_result_record_that_every_index_needs_and_no_node_has_is_computed_again() {
     let mut cluster = Cluster::create_stopped(3);
     start_with_history(&mut cluster);
     let names = cluster.list_validators();
     for name in &names {
-        cluster.stop_node(name, Signal::TERM);
+        corrupt_old_result_record(&mut cluster, name, Height(2));
         let directory = NodeDirectory(cluster.get_path(name));
-        let results_directory = directory.get_results_directory();
-        // An opening that rebuilds the index writes a checkpoint, so no later start scans the corrupt record.
-        let store = HeightStore::open_with_segment_bytes(&results_directory, 4096).unwrap();
-        let record = store.get_record(Height(1)).unwrap().unwrap();
-        for _ in 0..=4096 / record.len() {
-            store.put_record(Height(1), &record).unwrap();
-        }
-        store.sync_records().unwrap();
-        drop(store);
-        _ = fs::remove_file(results_directory.join("checkpoint"));
-        drop(HeightStore::open(&results_directory).unwrap());
-        flip_record_bit(&cluster, name, Height(2));
-        let store = HeightStore::open(&results_directory).unwrap();
-        assert!(store.is_corrupt(Height(2)));
         fs::remove_dir_all(directory.get_sequence_index_directory()).unwrap();
     }
     for name in &names {
@@ -376,6 +382,27 @@ fn old_result_record_that_every_index_needs_and_no_node_has_is_computed_again() 
         payment.wait_for_exit().success(),
         "{}",
         payment.read_output()
+    );
+}
+
+/// A known issue: a node computes such a record again only if its execution waits for it.
+#[test]
+#[should_panic(expected = "no node has the result record")]
+fn old_result_record_that_only_a_lookup_needs_and_no_node_has_is_computed_again() {
+    let mut cluster = Cluster::create_stopped(1);
+    start_with_history(&mut cluster);
+    let lookup = "lookup --payer alice --reference OLD --json";
+    let receipt = cluster.run_command(lookup).assert_exit(0).parse_json();
+    let height = Height(receipt["height"].as_u64().unwrap());
+    // Otherwise the next start indexes the record's ids again, which halts execution.
+    cluster.cover_payments("validator-0");
+    corrupt_old_result_record(&mut cluster, "validator-0", height);
+    cluster.start_validators();
+    let output = cluster.run_command(&format!("{lookup} --timeout 5"));
+    assert!(
+        output.exit_code == Some(0),
+        "no node has the result record of height {height}: {}",
+        output.stderr
     );
 }
 
