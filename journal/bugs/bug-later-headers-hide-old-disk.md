@@ -9,9 +9,12 @@
 
 **Cause.** The check took the highest header on the disk for the age of the write-ahead log. But a process stores headers before its disk has passed the check.
 
-**Fix.** Before a start writes any header, it records the highest one in `data/unchecked-height`. Later starts keep that record, and the store is compared with it. It is deleted once the check has passed, before the node uploads anything.
+**Fix.** Before a start writes any header, it records the disk's height in `data/unchecked-height`. Later starts keep that record, and the store is compared with it. It is deleted once the check has passed, before the node uploads anything.
 A recovery voids it, since that replaces the write-ahead log. A damaged record counts as height 0.
 
 **Test.** `headers_that_an_unchecked_start_has_stored_do_not_hide_an_old_disk`, on real processes.
+
+**A gap in the fix,** found by another model: a nearly full node evicts before its start. That compared the fetched headers with the store, and the verified height counted beside the record. The record now covers both heights.
+The test is `an_eviction_before_the_start_does_not_hide_an_old_disk`.
 
 **Cost.** A validator with a store writes and deletes one small file at each start. If it is killed before a check has passed, runs 0.6.0 for a while and is upgraded again, it starts once as after a lost disk.

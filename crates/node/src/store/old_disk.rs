@@ -16,7 +16,7 @@ use vatrena_consensus::DiskCheck;
 use vatrena_replica::Membership;
 use vatrena_runtime::Supervisor;
 use vatrena_storage::{
-    BlockStore, TierReport, TierWorker, disk::DiskPath, read_checksummed, sync_directory,
+    BlockStore, Manifest, TierReport, TierWorker, disk::DiskPath, read_checksummed, sync_directory,
     write_atomically, write_checksummed,
 };
 use vatrena_types::{CommitCertificate, Height};
@@ -85,7 +85,7 @@ fn take_confirmation(directory: &NodeDirectory) -> bool {
     std::fs::remove_file(get_confirmation_path(directory)).is_ok()
 }
 
-/// The file with the recovery number and the highest header that the disk had before its first start without a passed
+/// The file with the recovery number and the highest block that the disk had before its first start without a passed
 /// check. Later headers come from changes and from peers, and do not show the age of the write-ahead log.
 fn get_height_path(directory: &NodeDirectory) -> PathBuf {
     directory.get_data_directory().join("unchecked-height")
@@ -123,7 +123,7 @@ pub(crate) fn record_unchecked_height(
         return delete_unchecked_height(directory);
     }
     if read_unchecked_height(directory, membership)?.is_none() {
-        let height = blocks.get_heights().get_highest_height();
+        let height = Manifest::open(directory.get_data_directory())?.compute_disk_height(blocks);
         let record = (membership.genesis.get_recovery_number(), height);
         write_checksummed(get_height_path(directory), HEIGHT_FILE_VERSION, &record)?;
     }
@@ -138,7 +138,7 @@ pub(super) fn start_check(
     worker: &mut TierWorker,
 ) -> Result<()> {
     if let Some(height) = read_unchecked_height(directory, membership)? {
-        worker.ignore_later_headers(height);
+        worker.ignore_later_blocks(height);
     }
     take_confirmation(directory);
     let index = SharedDiskCheck::find_index(DiskCheck::Pending);

@@ -112,6 +112,13 @@ impl Manifest {
         !self.get_state().tier.contents.root.is_empty()
     }
 
+    /// Returns the highest block that `blocks` has, or that the node has found equal to that of its store.
+    pub fn compute_disk_height(&self, blocks: &crate::BlockStore) -> vatrena_types::Height {
+        let header_height = blocks.get_heights().get_highest_height();
+        let tier = &self.get_state().tier;
+        header_height.max((tier.verified_height).min(tier.contents.get_sealed_height()))
+    }
+
     /// Returns the last block that only the object store need have.
     pub fn get_evicted_cursor(&self) -> crate::LogCursor {
         self.get_state().evicted.clone()

@@ -116,6 +116,20 @@ fn a_start_that_has_adopted_the_checkpoint_does_not_hide_an_old_disk_from_the_ne
 }
 
 #[test]
+fn an_eviction_before_the_start_does_not_hide_an_old_disk() {
+    let (blocks, store) = (create_chain(0), Arc::default());
+    run_worker(&create_disk(&blocks), &store).unwrap();
+    // An unchecked start has fetched the later blocks, and the eviction compares them with the store.
+    let old_disk = create_disk(&blocks[..4]);
+    (Node::open(&old_disk).unwrap().store_blocks(&blocks[4..])).unwrap();
+    run_worker(&old_disk, &store).unwrap();
+    let mut worker = Worker::start(&old_disk, &store, create_owner(None, "node")).unwrap();
+    worker.worker.ignore_later_blocks(blocks[3].0.height);
+    worker.run_rounds(1);
+    assert_eq!(worker.worker.is_disk_outdated(), Some(true));
+}
+
+#[test]
 fn a_power_loss_after_an_upload_leaves_no_old_disk() {
     let (blocks, store) = (create_chain(0), Arc::<MemoryStore>::default());
     let disk = create_disk(&blocks[..1]);

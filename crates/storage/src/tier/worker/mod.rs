@@ -104,10 +104,6 @@ pub struct TierWorker {
     failure: Option<String>,
 }
 
-fn compute_disk_height(header_height: Height, state: &TierState) -> Height {
-    header_height.max((state.verified_height).min(state.contents.get_sealed_height()))
-}
-
 impl TierWorker {
     /// Returns `None` if no sealed log is attached to `log`.
     pub fn new(log: Arc<FinalizedLog>, config: TierConfig) -> Option<Self> {
@@ -124,10 +120,7 @@ impl TierWorker {
             has_written_checkpoint: false,
             known_checkpoint: None,
             recorded_owner: None,
-            disk_height: compute_disk_height(
-                log.get_block_store().get_heights().get_highest_height(),
-                &state,
-            ),
+            disk_height: manifest.compute_disk_height(log.get_block_store()),
             is_disk_outdated: None,
             later_certificate: None,
             changes: ChangeUploader::default(),
@@ -153,9 +146,9 @@ impl TierWorker {
         })
     }
 
-    /// Makes the headers above `height` irrelevant to [`Self::is_disk_outdated`]. It must precede the first round.
-    pub fn ignore_later_headers(&mut self, height: Height) {
-        self.disk_height = (self.disk_height).min(compute_disk_height(height, &self.state));
+    /// Makes the blocks above `height` irrelevant to [`Self::is_disk_outdated`]. It must precede the first round.
+    pub fn ignore_later_blocks(&mut self, height: Height) {
+        self.disk_height = (self.disk_height).min(height);
     }
 
     /// Performs one round of steps, and returns whether the next one has work at once. `results` is `None` until the
