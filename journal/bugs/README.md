@@ -15,7 +15,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 73 |
 | [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 38 |
 | [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 31 |
-| [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
+| [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 10 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
@@ -559,6 +559,7 @@ See [the lease](../freshness-lease.md).
 - [A checkpoint of the write-ahead log dropped `confirm-clock`](bug-checkpoint-drops-clock-confirmation.md)
 - [A forward correction of all clocks stopped service for 64 times the step](bug-clock-correction-stops-service.md)
 - [The recovery with `min_clock_skew_ms` could not make its change](bug-clock-skew-recovery-refused.md)
+- [A clock step inherited the duration of one that had been corrected](bug-clock-step-inherits-duration.md)
 - [After one start with clocks ahead, every payment expired](bug-future-timestamp-expires-payments.md)
 - [The recovery with `min_clock_skew_ms` failed under the slowest clock](bug-min-clock-skew-recovery-fails.md)
 - [Python could not cancel while the log was dated ahead](bug-python-cancellation-expired-when-dated-ahead.md)

@@ -81,6 +81,11 @@ impl LedgerClock {
         limit_ms
     }
 
+    /// Returns whether the last reading of the wall clock was refused.
+    pub fn is_stepped(&self) -> bool {
+        self.stepped_at.is_some()
+    }
+
     /// Returns for how long the wall clock had been refused at its last reading.
     pub fn get_step_duration(&self) -> Duration {
         (self.stepped_at).map_or(Duration::ZERO, |time| self.updated_at - time)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vatrena_consensus::{
     Action, Attestation, Complaint, Event, FastVote, Input, Message, Poll, SignedAttestation,
-    Violation, VoteCertificate,
+    Violation, VoteCertificate, WalRecord,
 };
 use vatrena_types::{
     BatchId, BlockHeader, CommitVote, Digest, Height, Signature, ValidatorIndex, Vote, VoteSetting,
@@ -597,5 +597,35 @@ fn a_step_of_the_wall_clock_is_followed_only_after_f_plus_one_echoes_of_that_tim
         subject.receive_proposal(&block);
         subject.receive_echoes(echo_count, &block);
         assert_eq!(subject.has_echoed(&block), is_accepted);
+    }
+}
+
+/// The second step needs 7 s, and the first has lasted 10 s. No tick occurs while the clock is correct.
+#[test]
+fn correction_between_two_clock_steps_restarts_their_duration() {
+    for is_corrected in [false, true] {
+        let mut subject = Subject::start_in_view_one();
+        subject.wall_step_ms = 3_600_000;
+        let mut parent = None;
+        for round in 0..20 {
+            subject.advance_time(500);
+            let block = edit_block(&subject.build_block(parent.as_ref(), 1, round), |fields| {
+                fields.timestamp_ms -= subject.wall_step_ms;
+            });
+            subject.receive_proposal(&block);
+            subject.receive_commit_certificate(&block);
+            parent = Some(block);
+        }
+        if is_corrected {
+            subject.wall_step_ms = 0;
+            subject.receive_from_peers(1, &Message::HeaderRequest(Digest::ZERO));
+        }
+        subject.wall_step_ms = 700_000;
+        subject.advance_time(1);
+        let block = subject.build_block(parent.as_ref(), 1, 20);
+        subject.receive_proposal(&block);
+        // The step has started a recovery, so only the log shows the acceptance.
+        let is_accepted = subject.records.contains(&WalRecord::Header(block));
+        assert_eq!(is_accepted, !is_corrected);
     }
 }
