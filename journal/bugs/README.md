@@ -20,7 +20,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 57 |
-| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 68 |
+| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 69 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 39 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
 | [Other and unknown causes](#other-and-unknown-causes) | 17 |
@@ -784,6 +784,7 @@ See [the lease](../freshness-lease.md).
 - [Repeated stalls restart the wait for a silent peer](bug-repeated-stalls-renew-dead-peer.md)
 - [A peer that became responsive again waited for a lane's tip](bug-responsive-peer-misses-tip.md)
 - [Rolling restarts stopped settlement](bug-restart-replays-minutes-of-log.md)
+- [A correct leader was blamed because the parent of round 0 was fetched twice in a row](bug-round-zero-waits-for-parent-twice.md)
 - [Two simulator seeds missed a time bound](bug-simulator-seeds-miss-time-bounds.md)
 - [A suspended validator misses the simulator's recovery timeout on narrow links](bug-slow-catch-up-on-narrow-links.md)
 - [A survivor that executed half of the load stopped all payments for 30 s](bug-slow-execution-stops-payments.md)

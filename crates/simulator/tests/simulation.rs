@@ -184,6 +184,18 @@ fn vote_may_follow_the_replacement_of_its_synced_header() {
     run_passing_scenario(&Scenario::generate(1_200_046_926));
 }
 
+/// The clocks are correct for 111 µs between two steps, and the leader has an input but no tick in that time.
+#[test]
+fn clock_step_does_not_inherit_the_duration_of_a_corrected_one() {
+    run_passing_scenario(&Scenario::generate(1_711_017_521));
+}
+
+/// The leader and two voters lack the header of the highest lock, and the Byzantine validators report no lock.
+#[test]
+fn round_zero_is_timely_although_few_validators_have_its_parent() {
+    run_passing_scenario(&Scenario::generate(1_710_007_692));
+}
+
 /// The input that opens the window may not verify a complaint (S3), so the leader must do that meanwhile.
 #[test]
 fn leader_with_a_full_window_orders_forwarded_complaints_in_time() {

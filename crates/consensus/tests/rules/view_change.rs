@@ -1,6 +1,6 @@
 //! Rules C5 and C7, and the lock rule of C1.
 
-use vatrena_consensus::{Blame, Input, Message, Phase, StateSource};
+use vatrena_consensus::{Action, Blame, Input, Message, Phase, StateSource};
 use vatrena_types::BlockHeader;
 
 use crate::subject::{Subject, build_rival};
@@ -168,6 +168,22 @@ fn a_new_leader_extends_the_highest_reported_lock() {
     };
     // Five live peers have not reported, so it waits for three hop allowances.
     assert_eq!(subject.measure_delay(has_proposed), Some(60));
+}
+
+#[test]
+fn round_zero_is_followed_by_the_header_of_its_locked_parent() {
+    let (mut subject, _, locked) = lock_second_block();
+    subject.activate_view(6);
+    subject.advance_time(100);
+    let mut messages = subject.actions.iter().filter_map(|action| match action {
+        Action::Send { message, .. } => Some(message),
+        _ => None,
+    });
+    assert!(messages.any(|message| matches!(message, Message::Proposal { .. })));
+    assert!(
+        messages.any(|message| matches!(message, Message::Header(header) if *header == locked)),
+        "the parent's header does not follow the proposal"
+    );
 }
 
 #[test]
