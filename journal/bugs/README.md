@@ -20,7 +20,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 57 |
-| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 69 |
+| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 70 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 39 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
 | [Other and unknown causes](#other-and-unknown-causes) | 17 |
@@ -776,6 +776,7 @@ See [the lease](../freshness-lease.md).
 - [One silent log stream failed Python's `follow_log`](bug-python-silent-log-stream.md)
 - [Python never left a slow validator](bug-python-stays-at-slow-validator.md)
 - [Python waited for its silent validator at every new payee](bug-python-waits-for-silent-validator-per-payee.md)
+- [After slow links have recovered, a withheld batch is fetched seconds late](bug-past-queue-delays-fetch.md)
 - [A validator with a varying ingress limit fetched half of its batches twice](bug-queued-answers-are-fetched-again.md)
 - [Validators that censor few payments keep their clients](bug-rare-censors-keep-clients.md)
 - [The Rust client kept sending its reads to a paused validator](bug-reads-stay-at-paused-validator.md)
