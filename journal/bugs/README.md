@@ -23,7 +23,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 70 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 39 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
-| [Other and unknown causes](#other-and-unknown-causes) | 17 |
+| [Other and unknown causes](#other-and-unknown-causes) | 18 |
 
 ## Payment identity was inferred by the client
 
@@ -895,6 +895,7 @@ See [the lease](../freshness-lease.md).
 - [An empty response broke every Python call](bug-python-empty-response.md)
 - [Python raised exceptions outside `VatrenaError`](bug-python-foreign-exceptions.md)
 - [A scoped log printed 12.50 CHF as 1250](bug-scoped-log-amount-without-decimals.md)
+- [The node simulator failed to inject damage on a disk that it had filled](bug-simulator-damages-wal-on-full-disk.md)
 - [The simulator reported a vote whose header had rightly left the log](bug-simulator-reports-replaced-header.md)
 - [The simulator restarted hosts later than its fault model allows](bug-simulator-restarts-hosts-late.md)
 - [A statement listed each cancellation twice](bug-statement-lists-cancellation-twice.md)

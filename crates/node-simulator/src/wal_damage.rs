@@ -8,7 +8,7 @@ use tracing::info;
 
 use crate::{
     faults::list_record_offsets,
-    network::{DATA_DIRECTORY, choose_value, get_disk},
+    network::{DATA_DIRECTORY, DISK_BYTES, choose_value, get_disk},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +56,11 @@ pub fn damage_wal_record(member: usize, record: Range<u64>) -> Result<()> {
                 Zeros => content[record.start as usize..record.end as usize].fill(0),
                 _ => content.truncate(offset as usize),
             }
+            // The temporary copy must fit even during a `FullDisk` fault.
+            let capacity_bytes = disk.get_capacity_bytes();
+            disk.set_capacity(disk.measure_used_bytes() + DISK_BYTES);
             vatrena_storage::write_atomically(disk.get_path(path), &content)?;
+            disk.set_capacity(capacity_bytes);
         }
     }
     Ok(())
