@@ -8,6 +8,6 @@
 
 **Fix.** Without a free permit, a gateway looks the resolution up once, and then takes it from the feed. Several requests can wait for one resolution.
 
-**Test.** `resendings_get_their_final_statuses_while_many_others_await_an_answer` in `crates/cli/tests/gateway/resendings.rs`.
+**Test.** `resendings_get_their_final_statuses_while_many_others_await_an_answer` in `crates/cli/tests/gateway/resendings.rs`. Its first form had to finish within a timeout of 60 s, and took 49 s on an overloaded host. Another model chose the present timeouts, and confirmed on real processes that they still fail without the fix.
 
 **Cost.** Those resendings take one current lookup each.

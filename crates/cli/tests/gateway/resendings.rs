@@ -5,8 +5,8 @@ use vatrena_gateway::hub_client::format_answer;
 use crate::harness::changes::{prepare_change, submit_change};
 use crate::hub::*;
 
-/// Exceeds twice the resolutions that a gateway polls at once, since a poll ends after half of the test's timeout.
-const UNANSWERED_COUNT: usize = 300;
+/// Exceeds the resolutions that a gateway polls at once.
+const UNANSWERED_COUNT: usize = 200;
 
 /// Returns one message with the instant payments `T0`, `T1` and so on.
 fn format_instant_payments(count: usize) -> String {
@@ -20,10 +20,18 @@ fn format_instant_payments(count: usize) -> String {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn resendings_get_their_final_statuses_while_many_others_await_an_answer() {
-    let devnet = start_devnet();
+    let mut devnet = start_devnet();
+    // No poll ends, and so frees its permit, before the payments time out.
+    let config = devnet.read_file("gateway-0/client.toml");
+    assert!(config.contains("timeout_s = 30\n"), "{config}");
+    devnet.write_file(
+        "gateway-0/client.toml",
+        config.replace("timeout_s = 30\n", "timeout_s = 900\n"),
+    );
+    devnet.restart_with_options("--gateways");
     let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
     let directory = devnet.get_directory();
-    let submit = prepare_change(directory, "--set instant_timeout_ms=60000", &members);
+    let submit = prepare_change(directory, "--set instant_timeout_ms=600000", &members);
     submit_change(directory, &submit);
     let debtor = Hub::open_connection(&devnet, 0).await;
     let mut creditor = Hub::open_connection(&devnet, 1).await;
