@@ -2,6 +2,58 @@
 
 Unless a section says otherwise, these ran on one shared machine with 32 cores, at a load average of 150 to 650. Each section names its commit, since the code was still changing.
 
+## Simulators and model checker
+
+The campaigns ran for about 15 minutes at the lowest priority on 8 cores, at a load average of 180 to 1,000, so they are far smaller than those of 0.6.0. No run forked or lost a payment.
+
+### Protocol simulator
+
+| Code | First seed | Seeds | Failures |
+|---|---|---|---|
+| 90fb538c | 1,800,000,000 | 10,000 | None |
+| 90fb538c, with `--change` | 1,810,000,000 | 10,500 | None |
+
+[An earlier search](bugs/bug-stalled-peer-counted-as-fault-forks-chain.md) of 33,000 seeds had three failures, which all occurred at f5f5088e too. Each is a bug of the product, and the checker is unchanged.
+
+| Seed | Cause | State |
+|---|---|---|
+| 1711017521 | [A clock step inherited the duration of a corrected one](bugs/bug-clock-step-inherits-duration.md) | Fixed in 7f2bdbd6 |
+| 1710007692 | [The parent of round 0 was fetched twice in a row](bugs/bug-round-zero-waits-for-parent-twice.md) | Fixed in 00c3d2f8 |
+| 1711001638 | [A past queue delays the fetch of a withheld batch](bugs/bug-past-queue-delays-fetch.md) | Open |
+
+Every test binary of the simulator passed with the sources that it has at 90fb538c, including `ended_epochs` and `model`.
+
+### Node simulator
+
+| Code | Random seeds | Failures |
+|---|---|---|
+| 0e9cf5ec with the two fixes above | 32 from 1,820,000,000 | One, from [the injection of a fault](bugs/bug-simulator-damages-wal-on-full-disk.md) |
+| That build or the next, which replaced it during these runs | 16 from 1,820,000,032 | None |
+| 90fb538c with the fix of that injection | 48 from 1,820,000,048 | None |
+
+The scripts ran only with CI's fixed seeds, on the first of these builds, and passed.
+
+### Model checker
+
+The model has not changed since 5f22b8b1, where all 14 searches of [its README](../crates/simulator/README.md#model-checker) ran. Nine ran again at f5f5088e, and found no fork.
+
+| n | Rounds, and millions of states |
+|---|---|
+| 3 | 2,2: 2.3; 1,1,1: 0.2; 1,0,1,1: 0.3; 3: 4.2 |
+| 4 | 1,1: 0.7; 2: 2.1 |
+| 5 | 1,0,1: 2.6; 0,1,1: 0.7; 1,1,1 without early echoes: 2.2 |
+
+Three were stopped after five minutes, twice each: five validators with rounds 1,2, and without early echoes five with 2,1 and nine with 1,1. Those of six and seven validators were not started.
+
+### Rule S4 after 00c350f1
+
+This comes from a model's reading of the code.
+
+- **The model checker does not cover S4,** before or after that change. It has no connections, so every message arrives and no validator recovers.
+- **The protocol simulator runs the real rule,** and its safety checks do not depend on it. Its stalls are within the fault model: those less than S apart count as one, of at most B.
+- **Its bound on a recovery is stricter than S4.** `review_recoveries` counts from the recovery's start. It omits the own short stalls, the restart of B+S after each, and the wait for a peer whose queue overflowed.
+  That can cause a false report of missing progress, but hides none. No seed has shown it, so it is unchanged.
+
 ## Upgrades
 
 `scripts/upgrade-check.py` passed at its first run for each of the six releases, with a release build of 71bf68fb. The old programs were built from their releases' commits.

@@ -1,6 +1,6 @@
 # The node simulator failed to inject damage on a disk that it had filled
 
-**Found by** seed 1820000018 of the node simulator, in [the campaign of 0.7.0](../release-0.7.0.md), which a model ran.
+**Found by** seed 1820000018 of the node simulator, in [the campaign of 0.7.0](../release-0.7.0.md#node-simulator), which a model ran.
 
 **Symptom.** The run ended with "disk full" for a temporary file of the write-ahead log, while that node was stopped.
 

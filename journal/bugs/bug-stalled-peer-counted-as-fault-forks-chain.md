@@ -49,8 +49,7 @@ An older test required that two stalls of 700 ms be ignored, which was the bug; 
 | Protocol, with long pauses, crashes and a twin | 250 each with 3 and 5 validators | 0 |
 | Node | 300 from 1,730,000,000 | 0 |
 
-All three fail identically without this fix, and their causes are not established. 1710007692 blames a correct leader, and 1711001638 settles a batch late.
-1711017521 commits a timestamp above the checker's bound after two steps of all clocks in a row. They had lasted over `startup_timeout_ms` and 1/100 of their size, so the checker may be wrong.
+All three fail identically without this fix. [Their causes](../release-0.7.0.md#protocol-simulator) were found later.
 
 In 83 tests of real processes on an overloaded host, no short stalls added up to an interruption. Of 487 connections that a peer closed outside a recovery, 11 were untimely.
 
