@@ -10,6 +10,8 @@
 
 **Tests.** `spare_count_leaves_a_quorum_with_disk_space` and `full_disks_prevent_only_the_removal_of_a_validator_with_space_that_a_quorum_needs` replace tests that asserted the false assumption. Both failed without the fix, and the finder's script now passes for the stop and for the suspension.
 
+**A second trigger,** found by another model: the check counted the old node of a member that moves to a new host, so payments were refused until that host ran. It now counts only the unchanged members, which `disk_space_of_a_replaced_node_does_not_count` tests.
+
 **Cost.** The checks also refuse when the full validator would have stored the batches, or is full only for its own lane. In a committee of three or four, one full disk makes the others `degraded`.
 
 **Not changed.** A full validator passes `--check-stop`, so that its disk can be enlarged. If no quorum has space, its stop can end the payments that it still stored.

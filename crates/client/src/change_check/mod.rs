@@ -94,22 +94,28 @@ fn check_disk_space(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
         let status = statuses.get(name);
         find_defect(status).is_none() && status.is_some_and(|status| !status.lacks_disk_space)
     };
-    let [names, next_names] = [&proposal.current, &proposal.next].map(|genesis| {
-        let names = genesis.iter_active_members().map(|(_, entry)| &entry.name);
-        Vec::from_iter(
-            names
-                .filter(|name| accepts_payments(name))
-                .map(AccountId::as_str),
-        )
-    });
-    let [quorum, next_quorum] = [&proposal.current, &proposal.next]
-        .map(|genesis| genesis.iter_active_members().count() / 2 + 1);
-    let has_full_member = (proposal.next.iter_active_members()).any(|(_, entry)| {
-        (statuses.get(&entry.name)).is_some_and(|status| status.lacks_disk_space)
-    });
-    let is_worse = next_names.len() < names.len() || next_quorum > quorum;
+    let Proposal {
+        change,
+        current,
+        next,
+    } = proposal;
+    let names = (current.iter_active_members())
+        .map(|(_, entry)| &entry.name)
+        .filter(|name| accepts_payments(name));
+    let names = Vec::from_iter(names.map(AccountId::as_str));
+    // A node that the change replaces is down from the boundary, whatever its status is now.
+    let iter_next_names =
+        || (current.iter_unchanged_members(next, change)).map(|(_, entry)| &entry.name);
+    let next_count = iter_next_names()
+        .filter(|name| accepts_payments(name))
+        .count();
+    let [quorum, next_quorum] =
+        [current, next].map(|genesis| genesis.iter_active_members().count() / 2 + 1);
+    let has_full_member = iter_next_names()
+        .any(|name| (statuses.get(name)).is_some_and(|status| status.lacks_disk_space));
+    let is_worse = next_count < names.len() || next_quorum > quorum;
     ensure!(
-        names.is_empty() || next_names.len() >= next_quorum || !has_full_member || !is_worse,
+        names.is_empty() || next_count >= next_quorum || !has_full_member || !is_worse,
         "the change can leave no validator that accepts payments, since its quorum of {next_quorum} \
          needs a full disk: of the ready validators, only these \
          report disk space for them: {}; free space on another one, or submit with \

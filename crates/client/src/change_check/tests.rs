@@ -217,6 +217,22 @@ fn full_disks_prevent_only_the_removal_of_a_validator_with_space_that_a_quorum_n
 }
 
 #[test]
+fn disk_space_of_a_replaced_node_does_not_count() {
+    let mut fixture = Fixture::new(3);
+    fixture.get_readiness(2).lacks_disk_space = true;
+    let check_host_move = |member: usize| {
+        let current = &fixture.network.genesis;
+        let action = ChangeAction::SetAddresses {
+            member: current.validators[member].name,
+            addresses: [1, 2, 3].map(|port| format!("127.0.0.9:{port}")),
+        };
+        check_disk_space(&propose_change(current, 1, &[action]), &fixture.statuses)
+    };
+    assert_refused(check_host_move(1), "space for them: member-0, member-1;");
+    check_host_move(2).unwrap();
+}
+
+#[test]
 fn change_must_keep_an_endpoint_that_clients_know() {
     let mut fixture = Fixture::new(3);
     let founder = &mut fixture.network.genesis.validators[0];
