@@ -10,4 +10,6 @@
 
 **Test.** `an_attribute_does_not_replace_the_delivered_transaction_id` in `crates/payment-file/tests/camt053.rs`.
 
-**Cost.** None.
+**A second trigger,** found by another model: a payment that was delivered without a `TxId` still had the attribute's, or the literal id that an instant payment's delivery omits. A payment to a settlement account now has only the ids of its delivery, which `a_payment_that_is_delivered_without_a_transaction_id_has_none` tests. Other payments are not delivered, and keep a `TxId` that is no id.
+
+**Cost.** If a file's `TxId` is not in `id_fields`, a payment to a settlement account has it only in the remittance information.

@@ -6,7 +6,7 @@ use jiff::{Timestamp, tz::TimeZone};
 use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesText, Event};
 use vatrena_types::{
-    AccountId, Currency, FeedCursor, Operation, PaymentDetails, RoutingId, Transaction,
+    AccountId, Currency, FeedCursor, Genesis, Operation, PaymentDetails, RoutingId, Transaction,
     format_amount,
 };
 
@@ -35,6 +35,7 @@ pub struct StatementHeader<'a> {
     pub id: String,
     pub account: AccountId,
     pub currency: &'a Currency,
+    pub genesis: &'a Genesis,
     /// The first and the last instant of the period.
     pub period: [Timestamp; 2],
     /// The zone of the value dates.
@@ -318,7 +319,13 @@ fn write_details<W: Write>(
         .instruction_id
         .as_ref()
         .map_or(instruction_id, |id| id.as_str());
-    // An id that does not fit has the short form that the gateway delivers. No attribute replaces a delivered id.
+    let mut accounts = [entry.counterparty, header.account];
+    accounts.rotate_left(usize::from(
+        (entry.amount < 0) != entry.transaction.get_original().is_some(),
+    ));
+    // An id that does not fit has the short form that the gateway delivers. No attribute replaces a delivered id,
+    // and a payment to a settlement account has no id that its delivery omits.
+    let is_delivered = header.genesis.find_settling_member(accounts[1]).is_some();
     let delivered = TransferIds::from_transaction(payment);
     let [instruction_id_chars, reference_chars] = [
         (instruction_id, &delivered.instruction_id),
@@ -326,6 +333,7 @@ fn write_details<W: Write>(
     ]
     .map(|(id, delivered_id)| match delivered_id {
         Some(text) if **text != *id => 0,
+        None if is_delivered => 0,
         _ => MAX_ID_CHARS,
     });
     let [
@@ -367,10 +375,6 @@ fn write_details<W: Write>(
         })?;
     }
     write_amount(writer, header.currency, entry.amount)?;
-    let mut accounts = [entry.counterparty, header.account];
-    accounts.rotate_left(usize::from(
-        (entry.amount < 0) != entry.transaction.get_original().is_some(),
-    ));
     write_group(writer, "RltdPties", |writer| {
         write_nested(writer, "Dbtr/Pty/Nm", debtor_name)?;
         write_account(writer, "DbtrAcct/Id", accounts[0])?;

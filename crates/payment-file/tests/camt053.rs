@@ -13,6 +13,7 @@ fn write_document(currency: &Currency, entries: Vec<BookedEntry>) -> std::io::Re
     let header = StatementHeader {
         account: parse_account(ACCOUNT),
         currency,
+        genesis: &TestNetwork::new(1).genesis,
         period: [0, 86_399_999].map(|ms| Timestamp::from_millisecond(ms).unwrap()),
         time_zone: jiff::tz::TimeZone::UTC,
         id: "S".to_owned(),
@@ -124,6 +125,31 @@ fn an_attribute_does_not_replace_the_delivered_transaction_id() {
         for text in [&format!("<TxId>{expected}</TxId>"), "PmtId/TxId: T9"] {
             assert!(document.contains(text), "{text} is missing in {document}");
         }
+    }
+}
+
+#[test]
+fn a_payment_that_is_delivered_without_a_transaction_id_has_none() {
+    let (network, id) = (TestNetwork::new(1), format!("row{}", "6".repeat(32)));
+    let details = PaymentDetails {
+        uetr: "7f8c1f0e-3b1a-4c5d-9e2f-0a1b2c3d4e5f".parse().ok(),
+        attributes: vec![("PmtId/TxId".into(), id.as_str().into())],
+        ..PaymentDetails::default()
+    };
+    // Only a payment to a settlement account is delivered.
+    for (payee, has_id) in [("member-0.EUR", false), ("bob", true)] {
+        let body = *network.sign_payment(ACCOUNT, 0, payee, 1).get_body();
+        let payment = Transaction::sign_with_details(body, Some(&details), &[], &derive_key("bob"));
+        let entry = BookedEntry {
+            counterparty: parse_account(payee),
+            ..create_entry(-1, payment.unwrap())
+        };
+        let document = write_document(&network.genesis.currencies[0], vec![entry]).unwrap();
+        assert_eq!(document.contains("<TxId>"), has_id, "{document}");
+        assert!(
+            document.contains(&format!("PmtId/TxId: {id}")),
+            "{document}"
+        );
     }
 }
 

@@ -148,6 +148,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
                 id: pages::generate_statement_id(),
                 account: arguments.account,
                 currency,
+                genesis: &session.genesis,
                 period: [
                     convert_to_time(first_ms.min(last_ms))?,
                     convert_to_time(last_ms)?,
