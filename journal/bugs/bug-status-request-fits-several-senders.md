@@ -28,6 +28,7 @@ An `InstdAgt` that the payment's bank has had no longer proves a mismatch, and a
 
 **Changed tests.** In `a_status_request_with_an_instructed_agent_selects_an_own_void`, a request with the own bank as `CdtrAgt` and another as `InstdAgt` now gets the status of that bank's payment, and not `PDNG`. It still never gets that of the `Void`.
 `an_own_void_does_not_answer_for_a_payment_whose_bic_has_moved` deleted an id from the directory without a record of that loss. It now clears the whole record, as before protocol version 3, and expects the same statuses.
+Another model showed that the old state is reachable under version 2, if the genesis file has the id. A request without `InstdAgt` then gets the status of the first owner's payment, and no longer `PDNG`, although the asking bank has had the id too. `an_own_void_keeps_a_request_pending_after_a_second_unrecorded_move` is the expected failure.
 The tests of a paused gateway wait for a reservation by the member name, since its moved BIC alone now gets `PDNG`.
 
 **Cost.** A pacs.028 gets `PDNG` if it quotes only a moved `DbtrAgt`, only an id of no member, or only the own bank as the receiver and no `InstdAgt`, even if just one payment has its id.

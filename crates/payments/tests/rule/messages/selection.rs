@@ -699,6 +699,18 @@ fn a_status_request_that_shows_its_direction_needs_no_lookup_at_the_other_bank()
 
 #[test]
 fn an_own_void_does_not_answer_for_a_payment_whose_bic_has_moved() {
+    check_own_void_after_moves(false);
+}
+
+/// A known issue: before protocol version 3, the ledger records no former owners.
+#[test]
+#[should_panic(expected = "a request that fits two senders is answered")]
+fn an_own_void_keeps_a_request_pending_after_a_second_unrecorded_move() {
+    check_own_void_after_moves(true);
+}
+
+/// The BIC moves, and is then deleted without a record. With `knows_first_owner`, the genesis file has it.
+fn check_own_void_after_moves(knows_first_owner: bool) {
     for new_owner in [1, 2] {
         let payment = Fields {
             debtor_agent: MOVED_BIC.into(),
@@ -723,16 +735,21 @@ fn an_own_void_does_not_answer_for_a_payment_whose_bic_has_moved() {
             banks.post_message(1, &payment.format_status_request(BICS[0])),
             "ACSC"
         );
-        // As before protocol version 3, no member is known to have had the id.
         (banks.directory.members[new_owner].routing_ids).pop();
-        banks.former_ids = Default::default();
-        assert_eq!(
-            banks.post_message(1, &payment.format_status_request(BICS[0])),
-            "ACSC"
-        );
+        for former_ids in [banks.former_ids.clone(), Default::default()] {
+            banks.former_ids = former_ids;
+            assert_eq!(
+                banks.post_message(1, &payment.format_status_request(BICS[0])),
+                "ACSC"
+            );
+            if knows_first_owner {
+                break;
+            }
+        }
         assert_eq!(
             banks.post_message(1, &payment.format_status_request("")),
-            "PDNG NARR"
+            "PDNG NARR",
+            "a request that fits two senders is answered"
         );
     }
 }
