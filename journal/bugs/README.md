@@ -182,6 +182,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A marked or settled transaction was reported as `RJCT` when its resending was refused](bug-marked-attempt-reported-rjct.md)
 - [After a BIC had moved, a return paid its new owner](bug-moved-bic-returns-other-payment.md)
 - [A return paid the bank to which a BIC had moved](bug-moved-bic-selects-unsigned-payment.md)
+- [A resent return paid the new owner of a BIC once its payment's id had expired](bug-forgotten-id-rules-out-former-bank.md)
 - [One receipt settled two rows](bug-one-receipt-settles-two-rows.md)
 - [A settled transaction was reported as rejected to the creditor's bank](bug-other-bank-settled-reported-rjct.md)
 - [A deadline missed an attempt that started during its wait](bug-overlapping-attempt-expired-then-settles.md)

@@ -127,14 +127,18 @@ impl Agent<'_> {
         F: Future<Output = Result<Finding<StoredPayment>, E>>,
     {
         let finding = self.select_among_owners(inquiry, look_up_claim).await?;
+        let may_miss_payment =
+            matches!(finding, Finding::Found(_)) && self.may_mean_forgotten_payment(inquiry);
         for &owner in &inquiry.former_owners {
             let is_selected = matches!(&finding, Finding::Found(payment)
                 if get_owner(&payment.receipt.transaction) == owner);
             if !is_selected
-                && (Box::pin(self.find_payment(inquiry, owner, look_up_claim)).await?).is_possible()
+                && (may_miss_payment
+                    || (Box::pin(self.find_payment(inquiry, owner, look_up_claim)).await?)
+                        .is_possible())
             {
                 return Ok(Finding::Mismatch(Mismatch::create_unproven(format_args!(
-                    "the quoted agent has moved from {}, which also has a transaction with these ids; name the bank \
+                    "the quoted agent has moved from {}, which may also have sent a transaction with these ids; name the bank \
                      in question by an id that has never moved in InstdAgt or Assgne, or as the only content of \
                      OrgnlTxRef/DbtrAgt by its member name in FinInstnId/Nm",
                     self.genesis.validators[owner].name
@@ -142,6 +146,15 @@ impl Agent<'_> {
             }
         }
         Ok(finding)
+    }
+
+    /// Returns whether `inquiry` may mean a payment whose ids have left the id window, so that no lookup rules it out.
+    /// An answer does not: its payment is open for at most an hour, and an id lasts for at least a day.
+    fn may_mean_forgotten_payment(self, inquiry: &Inquiry) -> bool {
+        let earliest_date = inquiry.reference.dates.iter().copied().min();
+        inquiry.message_type != MessageType::StatusReport
+            && (self.genesis.find_first_remembered_day(self.now_ms))
+                .is_some_and(|first_day| earliest_date.is_none_or(|date| date < first_day))
     }
 
     async fn select_among_owners<E, F>(

@@ -1,5 +1,7 @@
 //! The statuses of a payment and its duplicates across midnights and changes of the directory.
 
+use vatrena_payments::Finding;
+
 use super::banks::{Banks, get_account};
 use super::xml::*;
 
@@ -167,4 +169,48 @@ fn a_request_has_the_reason_of_an_invalid_payment_whose_ids_a_resending_has_rene
     }
     let request = Fields::create_quotation("T1").format_status_request("");
     assert_eq!(banks.post_message(0, &request), "RJCT CNOR");
+}
+
+#[test]
+fn a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic() {
+    for uetr in ["", UETR] {
+        let mut banks = Banks::with_ledger(Some(1));
+        (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+        let quotation = Fields {
+            uetr: uetr.into(),
+            debtor_agent: MOVED_BIC.into(),
+            ..Fields::create_quotation("T1")
+        };
+        // Each owner of the BIC pays on its own day. The id of the first payment then leaves the window.
+        let [first, second] = [0, 2].map(|bank| {
+            banks.move_bic(bank);
+            let payment = Fields {
+                uetr: uetr.into(),
+                debtor_agent: MOVED_BIC.into(),
+                date: banks.get_today().to_string(),
+                ..Fields::create_payment("T1")
+            };
+            assert_eq!(banks.post_message(bank, &payment.format_transfer()), "ACSC");
+            banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+            Fields {
+                date: payment.date,
+                ..quotation.clone()
+            }
+        });
+        for (fields, receiver, is_selected) in [
+            (&quotation, "", false),
+            (&quotation, MOVED_BIC, false),
+            (&first, "", false),
+            (&second, "", true),
+            (&quotation, BICS[2], true),
+        ] {
+            let (mut banks, xml) = (banks.clone(), fields.format_return("R1", receiver));
+            let (_, inquiry) = banks.parse_inquiry(1, &xml).unwrap();
+            let is_found = matches!(banks.select_payment(1, &inquiry), Finding::Found(_));
+            assert_eq!(is_found, is_selected, "{xml}");
+            if fields.date.is_empty() && !is_selected {
+                assert_eq!(banks.post_message(1, &xml), "PDNG NARR", "{xml}");
+            }
+        }
+    }
 }

@@ -1,0 +1,17 @@
+# A resent return paid the new owner of a BIC once its payment's id had expired
+
+**Found by** a model that wrote none of the code, with `payment_check resending --seed 1`.
+
+**Symptom.** Under an id window, a bank paid from a BIC, which then moved to a second bank that used the same `TxId`. A pacs.004 with only `OrgnlTxId` and `DbtrAgt` got `PDNG`. Once the first id had left the window, the same bytes paid the second bank.
+
+**Cause.** `select_by_reading` took a lookup that found nothing at a former owner for proof that it had sent no such payment.
+
+**Fix.** A payment is selected despite another former owner only if the network has forgotten no id, or the message quotes a date and each of its dates is remembered. Otherwise it gets `PDNG`, and uses no id. A UETR is no exemption, since another bank can copy it.
+
+The other merges do not make this assumption. A status request gets its senders from the agents, whatever the ledger has. Among the present owners of several quoted ids, the comparison of the agents excludes the others.
+
+**Limits.** A quoted date is trusted, also beside a UETR. A pacs.002 is exempt, or each instant payment from a moved BIC whose answer has no date would time out. Its payment is open for at most an hour, and an id lasts for at least a day. So only an undated pacs.002 that a hub still resends after the whole window can select the new owner's payment, as it can a payment of the same bank that reuses the id.
+
+**Test.** `a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic` in `crates/payments/tests/rule/messages/windows.rs`.
+
+**Cost.** Under an id window, a pacs.004 or camt.029 whose `DbtrAgt` has ever moved must quote the payment's date or name its bank. Networks without a window, the default, are unaffected.
