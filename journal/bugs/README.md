@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 106 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 105 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 106 |
 | [Input was misread](#input-was-misread) | 49 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 37 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 50 |
