@@ -419,22 +419,38 @@ impl<'a> Inventory<'a> {
     /// Returns whether `chain` has finalized other blocks in place of those of `extension`. Its samples may have none
     /// of their heights, so a block from after a later recovery counts too.
     fn supersedes_extension(&self, chain: &Chain, extension: &ChainHashes) -> bool {
-        let find_recovery_number = |hashes: &ChainHashes, last_height: Height| {
-            let headers = (hashes.range(..=last_height))
-                .filter_map(|(&height, hash)| self.graph.find_header(height, hash));
-            headers.map(|header| get_recovery_number(header.view)).max()
-        };
         chain.contradicts_blocks(extension)
-            || find_recovery_number(&chain.hashes, chain.summary.height)
-                > find_recovery_number(extension, Height(u64::MAX))
+            || self.find_finalized_recovery(chain) > self.find_last_recovery(extension)
     }
 
-    /// The samples may miss a short branch far below the end of the other chain, so evidence counts too.
+    /// Returns the number of the last recovery before any of `blocks` whose header is known.
+    fn find_last_recovery<'b>(
+        &self,
+        blocks: impl IntoIterator<Item = (&'b Height, &'b Digest)>,
+    ) -> Option<u16> {
+        let headers =
+            (blocks.into_iter()).filter_map(|(&height, hash)| self.graph.find_header(height, hash));
+        headers.map(|header| get_recovery_number(header.view)).max()
+    }
+
+    fn find_finalized_recovery(&self, chain: &Chain) -> Option<u16> {
+        self.find_last_recovery(chain.hashes.range(..=chain.summary.height))
+    }
+
+    /// The samples may miss a short branch far below the end of the other chain. So evidence counts too, and so does
+    /// a recovery that only the shorter chain has passed through.
     fn has_fork(&self, chains: &[Chain]) -> bool {
+        let has_missed_recovery = |longer: &Chain, shorter: &Chain| {
+            let ChainSummary { height, hash, .. } = longer.summary;
+            height >= shorter.summary.height
+                && self.graph.find_header(height, &hash).is_some()
+                && self.find_finalized_recovery(longer) < self.find_finalized_recovery(shorter)
+        };
         (chains.len() > 1 && self.reports.iter().any(|report| report.has_fork_evidence))
-            || chains
-                .iter()
-                .any(|chain| chains.iter().any(|other| chain.contradicts_chain(other)))
+            || chains.iter().any(|chain| {
+                (chains.iter())
+                    .any(|other| chain.contradicts_chain(other) || has_missed_recovery(chain, other))
+            })
     }
 
     /// Returns the decision to continue `chain`, and the epoch of its agreed block.

@@ -236,6 +236,24 @@ fn second_recovery_does_not_restore_abandoned_blocks_once_the_network_has_contin
     }
 }
 
+/// The samples of the long chain lack the height of the continued one.
+#[test]
+fn chain_of_a_node_that_has_missed_a_recovery_is_a_fork() {
+    let (abandoned, random) = (create_chain(5_000), &mut StdRng::seed_from_u64(1));
+    let nodes = create_nodes(&abandoned, &[4, 0, 0, 5_000].map(Progress::create_uniform));
+    let first = decide_from_nodes(&nodes[..3]).unwrap();
+    nodes[0].apply_decision(&first).unwrap();
+    let continued = Block {
+        is_certified: true,
+        ..create_continued_block(&abandoned[4], &first, random)
+    };
+    let chain = [&abandoned[..=4], &[continued]].concat();
+    let progress = Progress::create_uniform(5);
+    nodes[0].write_chain(&chain, progress, &mut DurableData::default());
+    let result = decide_from_nodes(&nodes).map(|decision| decision.agreed.height);
+    assert!(matches!(result, Err(DecisionError::Fork(_))), "{result:?}");
+}
+
 #[test]
 fn repeated_application_keeps_a_later_lock_and_does_not_vouch_for_a_replaced_disk() {
     let mut chain = create_chain(6);
