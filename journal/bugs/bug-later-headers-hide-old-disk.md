@@ -17,4 +17,6 @@ A recovery voids it, since that replaces the write-ahead log. A damaged record c
 **A gap in the fix,** found by another model: a nearly full node evicts before its start. That compared the fetched headers with the store, and the verified height counted beside the record. The record now covers both heights.
 The test is `an_eviction_before_the_start_does_not_hide_an_old_disk`.
 
+That eviction also uploads, so an intact disk that had fetched blocks without a check then looked old. The eviction now performs the check first. The test is `uploads_before_a_start_do_not_make_an_unchecked_disk_look_old`.
+
 **Cost.** A validator with a store writes and deletes one small file at each start. If it is killed before a check has passed, runs 0.6.0 for a while and is upgraded again, it starts once as after a lost disk.

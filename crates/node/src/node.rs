@@ -82,11 +82,9 @@ impl Node {
         let pinned_directories = PinnedDirectories::pin_tree(&directory.get_data_directory())?;
         // A volume may have been mounted since the first check.
         ensure_no_fork(directory)?;
-        let stores = crate::store::open_with_free_space(
-            (directory, config),
-            crate::store::create_owner(&membership),
-            || open_stores(directory, config, &membership),
-        )?;
+        let stores = crate::store::open_with_free_space((directory, config), &membership, || {
+            open_stores(directory, config, &membership)
+        })?;
         let committee = membership.committee.clone();
         let supervisor = Supervisor::default();
         let mut node = Self {

@@ -448,8 +448,9 @@ impl<'a> Inventory<'a> {
         };
         (chains.len() > 1 && self.reports.iter().any(|report| report.has_fork_evidence))
             || chains.iter().any(|chain| {
-                (chains.iter())
-                    .any(|other| chain.contradicts_chain(other) || has_missed_recovery(chain, other))
+                (chains.iter()).any(|other| {
+                    chain.contradicts_chain(other) || has_missed_recovery(chain, other)
+                })
             })
     }
 

@@ -260,3 +260,39 @@ fn headers_that_an_unchecked_start_has_stored_do_not_hide_an_old_disk() {
         cluster.stop_node(FIRST, Signal::KILL);
     }
 }
+
+#[test]
+fn uploads_before_a_start_do_not_make_an_unchecked_disk_look_old() {
+    let mut cluster = create_with_directories(3);
+    let [mounted, unmounted, record_path] = [
+        "store-validator-0",
+        "unmounted",
+        "validator-0/data/unchecked-height",
+    ]
+    .map(|name| cluster.get_path(name));
+    fs::rename(&mounted, &unmounted).unwrap();
+    cluster.start_node(FIRST);
+    wait_for_finding(&cluster, FindingCode::StoreUnavailable, true);
+    let record = fs::read(&record_path).unwrap();
+    for name in ["validator-1", "validator-2"] {
+        cluster.start_node(name);
+    }
+    cluster.send_payments(1);
+    cluster.assert_serves_payments(FIRST);
+    for name in cluster.list_validators() {
+        cluster.stop_node(&name, Signal::TERM);
+    }
+    // The disk is now as if it had fetched those blocks without a check, and is nearly full.
+    fs::write(&record_path, record).unwrap();
+    fs::rename(unmounted, mounted).unwrap();
+    cluster.edit_config(FIRST, |config| {
+        (config.disk_budget_mib, config.min_free_disk_mib) = (None, Some(1 << 30));
+    });
+    cluster.start_node(FIRST);
+    cluster.wait_for_report(FIRST, "its start", |_| true);
+    wait_until("the check has ended", || {
+        let output = cluster.processes[FIRST].read_output();
+        assert!(!output.contains("the object store is ahead"), "{output}");
+        !record_path.exists()
+    });
+}

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use vatrena_storage::{DiskBudget, DiskSpace, FinalizedLog, ResultStore, StoreOwner, TierWorker};
+use vatrena_replica::Membership;
+use vatrena_storage::{DiskBudget, DiskSpace, FinalizedLog, ResultStore, TierWorker};
 
-use super::{ROUND_INTERVAL, run_command};
+use super::{ROUND_INTERVAL, create_owner, old_disk, run_command};
 use crate::config::{NodeConfig, NodeDirectory};
 use crate::wiring::Stores;
 
@@ -25,7 +26,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// on its volume, evicts first.
 pub(crate) fn open_with_free_space(
     (directory, config): (&NodeDirectory, &NodeConfig),
-    owner: StoreOwner,
+    membership: &Membership,
     open_stores: impl Fn() -> Result<Stores>,
 ) -> Result<Stores> {
     if config.store.is_none() {
@@ -40,7 +41,7 @@ pub(crate) fn open_with_free_space(
         .is_ok_and(|space| space.free_bytes < space.min_free_bytes / 2)
     {
         _ = std::fs::remove_file(directory.get_data_directory().join(RESERVE_FILE));
-        if let Err(error) = evict_blocks((directory, config), owner, &open_stores()?.log) {
+        if let Err(error) = evict_blocks((directory, config), membership, &open_stores()?.log) {
             tracing::warn!(error = format!("{error:#}"), "cannot free disk space");
         }
     }
@@ -86,7 +87,7 @@ fn allocate_reserve(
 /// It attaches a sealed log to `log`, so the node must open its stores again.
 fn evict_blocks(
     (directory, config): (&NodeDirectory, &NodeConfig),
-    owner: StoreOwner,
+    membership: &Membership,
     log: &Arc<FinalizedLog>,
 ) -> Result<()> {
     tracing::warn!("the disk is nearly full, so the node first moves its log to the store");
@@ -101,12 +102,13 @@ fn evict_blocks(
         let tier_config = config
             .store
             .as_ref()
-            .map(|store| store.create_tier_config(owner, segment_bytes));
+            .map(|store| store.create_tier_config(create_owner(membership), segment_bytes));
         let Some(mut worker) =
             tier_config.and_then(|tier_config| TierWorker::new(log.clone(), tier_config))
         else {
             return Ok(());
         };
+        old_disk::apply_unchecked_height(directory, membership, &mut worker)?;
         let (origin, mut progress, mut progressed_at) =
             (Instant::now(), Default::default(), Instant::now());
         while let Ok(space) = measure_volume(directory, log.get_disk_budget())
@@ -114,6 +116,10 @@ fn evict_blocks(
             && progressed_at.elapsed() < IDLE_TIMEOUT
         {
             let has_work = worker.run_round(origin.elapsed(), Some(results), space);
+            // The next rounds upload later blocks, which must not make this disk look old.
+            if worker.is_disk_outdated() == Some(false) {
+                old_disk::delete_unchecked_height(directory)?;
+            }
             let report = worker.create_report(origin.elapsed());
             let heights = (report.sealed_height, report.evicted_height);
             // The retries of a failed step are no progress.

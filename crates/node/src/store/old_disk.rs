@@ -104,7 +104,7 @@ fn read_unchecked_height(
     }
 }
 
-fn delete_unchecked_height(directory: &NodeDirectory) -> Result<()> {
+pub(super) fn delete_unchecked_height(directory: &NodeDirectory) -> Result<()> {
     let path = get_height_path(directory);
     if path.try_exists()? {
         DiskPath::from(path).remove_file()?;
@@ -130,6 +130,18 @@ pub(crate) fn record_unchecked_height(
     Ok(())
 }
 
+/// Makes `worker` compare the store with the recorded height, if there is one.
+pub(super) fn apply_unchecked_height(
+    directory: &NodeDirectory,
+    membership: &Membership,
+    worker: &mut TierWorker,
+) -> Result<()> {
+    if let Some(height) = read_unchecked_height(directory, membership)? {
+        worker.ignore_later_blocks(height);
+    }
+    Ok(())
+}
+
 /// Starts the check of a validator's disk, before the first round of `worker`.
 pub(super) fn start_check(
     directory: &NodeDirectory,
@@ -137,9 +149,7 @@ pub(super) fn start_check(
     status: &Status,
     worker: &mut TierWorker,
 ) -> Result<()> {
-    if let Some(height) = read_unchecked_height(directory, membership)? {
-        worker.ignore_later_blocks(height);
-    }
+    apply_unchecked_height(directory, membership, worker)?;
     take_confirmation(directory);
     let index = SharedDiskCheck::find_index(DiskCheck::Pending);
     status.disk_check.index.store(index, Relaxed);
