@@ -12,3 +12,6 @@ So it missed the correction, and counted both steps as one. The checker was righ
 **Tests.** `correction_between_two_clock_steps_restarts_their_duration` in `crates/consensus/tests/rules/voting.rs`, and the seed in `crates/simulator/tests/simulation.rs`.
 
 **Cost.** None while the clock is correct. No validator can see a correction during which it has no input, so the checker can still report such a pair of steps falsely.
+
+**A bug in the fix,** found by another model on real processes: a validator aborted at its entry into an epoch, if its wall clock was in a refused step and its host had ever been suspended.
+The new reading used the next epoch's first uptime, which can be nanoseconds below the last one, and the subtraction overflowed. The ledger clock now never goes back. The test is `uptime_that_is_earlier_than_the_last_one_counts_as_no_time`.

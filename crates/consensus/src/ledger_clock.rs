@@ -67,6 +67,8 @@ impl LedgerClock {
     /// correction explains. The first reading has no more authority than a later one, so until a block
     /// confirms either, a step is accepted as far as a start-up would accept it.
     pub fn read_time_ms(&mut self, monotonic: Duration, wall_ms: u64) -> u64 {
+        // The suspended time is the difference of two clocks, so a new epoch's first uptime can be slightly earlier.
+        let monotonic = monotonic.max(self.updated_at);
         let elapsed = monotonic - std::mem::replace(&mut self.updated_at, monotonic);
         self.limit += elapsed;
         if self.limit < Duration::from_millis(wall_ms) {
@@ -118,6 +120,16 @@ mod tests {
         clock.trust_time(monotonic, wall_ms, 0);
         clock.confirm_time(0);
         assert_eq!(clock.read_time_ms(monotonic, wall_ms), wall_ms);
+    }
+
+    #[test]
+    fn uptime_that_is_earlier_than_the_last_one_counts_as_no_time() {
+        let (uptime, jitter) = (Duration::from_secs(1), Duration::from_nanos(1));
+        let mut clock = LedgerClock::new(uptime, 0);
+        for monotonic in [uptime, uptime - jitter] {
+            assert_eq!(clock.read_time_ms(monotonic, 2 * ORDINARY_OUTAGE_MS), 1);
+            assert_eq!(clock.get_step_duration(), Duration::ZERO);
+        }
     }
 
     #[test]
