@@ -550,6 +550,7 @@ See [the lease](../freshness-lease.md).
 - [A minority omitted payments from a `read-own` log](bug-scoped-log-witness-count.md)
 - [Balances, statements and payment files failed on slow bulk links](bug-slow-bulk-stops-balance-reads.md)
 - [A correct peer became absent across an own short stall, and the chain forked](bug-stalled-peer-counted-as-fault-forks-chain.md)
+- [Short stalls halted a network without a bound](bug-short-stalls-halt-without-bound.md)
 - [A correct peer that closed a connection after its suspension counted as a fault, and the chain forked](bug-suspended-peer-hangs-up-and-forks-chain.md)
 - [One validator selected the member of a payer](bug-validator-selects-payers-member.md)
 

@@ -59,4 +59,4 @@ In 83 tests of real processes on an overloaded host, no short stalls added up to
 - A hung or powered-off peer does not become absent. Each recovery then takes 6 s, and it needs the wait of 66 s if too few answers are current, as when the whole quorum is interrupted at once.
 - While there is such a peer, 1 s of short stalls within 7 s starts a recovery.
 
-A peer whose process has ended is still absent at once. A restart of the waiting validator ends its wait, and counts as a fault.
+A peer whose process has ended is absent at once only if its link is still timely when the closure is seen, outside a recovery; [the halts that this fix added](bug-short-stalls-halt-without-bound.md) are partly open. A restart of the waiting validator ends its wait, and counts as a fault.

@@ -31,6 +31,8 @@ pub enum Input {
     /// Follows [`Self::Disconnected`] if the peer's host ended the connection. If the link was timely,
     /// that shows that the peer is not merely stalled.
     ClosedByPeer(ValidatorIndex),
+    /// Replaces [`Self::ClosedByPeer`] if the driver measured the link once it had seen the closure, and found it timely.
+    TimelyLinkClosedByPeer(ValidatorIndex),
     /// The latest round trip to `peer`, or `None` if a probe is overdue. A link is timely while its
     /// round trip is at most 2Δ; after a long time without timely links to a quorum, no vote is cast
     /// on a timer.

@@ -223,6 +223,14 @@ impl Peers {
         }
     }
 
+    /// Takes over from the previous epoch's `earlier` which peers have departed, or are known to be stalled.
+    pub fn inherit_departures(&mut self, earlier: &Self) {
+        (self.departed, self.stalled) = (earlier.departed, earlier.stalled);
+        for peer in earlier.departed.iter() {
+            self.peers[peer].disconnected_at = earlier.peers[peer].disconnected_at;
+        }
+    }
+
     /// Counts the silence of `peers` anew from `now`.
     pub fn extend_presence(&mut self, peers: ValidatorSet, now: Duration) {
         for peer in peers.iter() {

@@ -74,6 +74,8 @@ pub(crate) struct Peer {
     pub(crate) is_receive_paused: bool,
     /// Whether the peer's host ended the last connection.
     pub(crate) is_closed_by_peer: bool,
+    /// The round trip of the last connection and the age of that estimate, when the mesh closed it.
+    pub(crate) estimate_at_closure: Option<(Duration, Duration)>,
     /// When lazily sent frames must be written, or the peer's grant allows the next write.
     pub(crate) write_deadline: Option<Instant>,
 }

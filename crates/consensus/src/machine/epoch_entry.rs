@@ -86,6 +86,9 @@ impl Consensus {
         next.peers.inherit_presence(&self.peers, unchanged_voters);
         // A skipped epoch may have had any Δ.
         let skips_epoch = next.committee.get_epoch() > epoch + 1;
+        if !skips_epoch && joining_voters.is_empty() && self.has_equal_recovery_rules(&next) {
+            next.peers.inherit_departures(&self.peers);
+        }
         // The shorter ones are kept, since the epoch after this one may lower Δ again.
         let (interrupting_stalls, shorter_stalls): (VecDeque<_>, _) =
             (self.history.boundary_stalls.iter().copied())
@@ -131,6 +134,14 @@ impl Consensus {
                 || (self.recovery.as_ref()).is_some_and(|earlier| earlier.follows_entry);
         }
         next
+    }
+
+    /// Lemma 6: returns whether a stalled peer's recovery needs the same answers and times in the epoch of `next`.
+    fn has_equal_recovery_rules(&self, next: &Self) -> bool {
+        self.committee.get_voters() == next.committee.get_voters()
+            && self.committee.has_version_3() == next.committee.has_version_3()
+            && self.settings.long_stall == next.settings.long_stall
+            && self.settings.startup_timeout == next.settings.startup_timeout
     }
 
     /// Records a stall since the input at `previous_time`, or forgets those that have ended before the boundary.

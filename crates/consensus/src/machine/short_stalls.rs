@@ -64,10 +64,16 @@ impl Consensus {
     pub(super) fn handle_closure_by_peer(&mut self, peer: ValidatorIndex) {
         // After an own stall, the driver takes up to Δ/2 to report that a probe is overdue.
         let measured_since = self.clock.now.saturating_sub(self.settings.delta);
-        if self.recovery.is_none()
-            && self.peers.was_timely_at_disconnection(peer)
+        if self.peers.was_timely_at_disconnection(peer)
             && !self.short_stalls.has_stall_since(measured_since)
         {
+            self.handle_closure_of_timely_link(peer);
+        }
+    }
+
+    /// During a recovery, the cause may be that this validator has not read the link.
+    pub(super) fn handle_closure_of_timely_link(&mut self, peer: ValidatorIndex) {
+        if self.recovery.is_none() {
             self.peers.mark_absent(peer);
         }
     }

@@ -8,7 +8,10 @@ use vatrena_types::{
     testing::{TestNetwork, derive_key, parse_account},
 };
 
-use crate::subject::{Subject, VALIDATOR_COUNT, edit_block};
+use crate::{
+    recovery::{disconnect_peers, measure_recovery_s},
+    subject::{Subject, VALIDATOR_COUNT, edit_block},
+};
 
 const DELTA_MS: u64 = 50;
 
@@ -306,6 +309,55 @@ fn peer_that_hung_up_in_a_stall_at_the_boundary_is_not_absent_in_the_next_epoch(
     receive_answers(&mut subject, 3, 2);
     subject.advance_time(8_000);
     assert!(subject.machine.get_status().is_recovering);
+}
+
+/// Returns the duration of a recovery with f current answers after `action`, before which the other peers fell silent.
+fn measure_recovery_after_change_s(
+    action: ChangeAction,
+    long_stall_increase: Duration,
+    has_recovered_before: bool,
+) -> Option<u64> {
+    let mut subject = start_subject();
+    disconnect_peers(&mut subject, false);
+    subject.advance_time(7_000);
+    if has_recovered_before {
+        subject.apply_input(Input::InputInterrupted);
+        receive_answers(&mut subject, 3, 1);
+        assert_eq!(measure_recovery_s(&mut subject), Some(5));
+    }
+    let mut ending = EndingEpoch::lock_boundary(subject, action, false);
+    ending.subject.config.long_stall += long_stall_increase;
+    let mut subject = ending.enter_without_connections(keep_connections());
+    for &peer in &subject.list_peers()[..3] {
+        subject.apply_input(Input::Connected(peer));
+    }
+    subject.apply_input(Input::InputInterrupted);
+    receive_answers(&mut subject, 3, 2);
+    (0..70).find(|_| {
+        subject.advance_time(1_000);
+        let status = subject.machine.get_status();
+        !status.is_recovering && status.phase != Phase::Starting
+    })
+}
+
+#[test]
+fn peers_stay_known_to_be_stalled_after_a_change_that_keeps_the_rules_of_a_recovery() {
+    for has_recovered_before in [false, true] {
+        assert_eq!(
+            measure_recovery_after_change_s(set_interval(), Duration::ZERO, has_recovered_before),
+            Some(5),
+            "has_recovered_before = {has_recovered_before}"
+        );
+    }
+}
+
+/// A stalled peer may have ended its recovery by the shorter times of the earlier epoch.
+#[test]
+#[should_panic(expected = "the recovery took the longest wait")]
+fn peers_stay_known_to_be_stalled_after_a_change_of_delta() {
+    let duration_s =
+        measure_recovery_after_change_s(set_interval(), Duration::from_millis(50), false);
+    assert_eq!(duration_s, Some(5), "the recovery took the longest wait");
 }
 
 /// A skipped epoch may have had any Δ.

@@ -1,6 +1,7 @@
 //! When a closed connection proves that its peer is faulty or recovering (S4).
 
 use vatrena_consensus::{Action, Event, Input, Message, StateSource};
+use vatrena_types::ValidatorIndex;
 
 use crate::{
     recovery::{disconnect_peers, interrupt_after_downtime, measure_recovery_s},
@@ -147,6 +148,67 @@ fn a_peer_that_closes_its_connection_during_an_own_short_stall_is_awaited() {
         disconnect_peers(&mut subject, true);
         assert_eq!(measure_next_recovery_s(&mut subject), Some(expected_s));
     }
+}
+
+/// Closes the connections of the last three peers during an own stall, and reports each with `create_input`.
+fn crash_peers_during_stall(stall_ms: u64, create_input: fn(ValidatorIndex) -> Input) -> Subject {
+    let (mut subject, _) = propose_first_block();
+    subject.skip_time(stall_ms);
+    for &peer in &subject.list_peers()[3..] {
+        subject.apply_input(Input::Disconnected(peer));
+        subject.apply_input(create_input(peer));
+    }
+    subject
+}
+
+/// Stalls for a quarter of the time, and returns whether the validator is outside a recovery after one of those stalls.
+fn votes_between_frequent_stalls(mut subject: Subject) -> bool {
+    let mut is_voting = false;
+    for stall_index in 0..40 {
+        apply_stalls(&mut subject, 1, 130);
+        subject.actions.clear();
+        for nonce in 1..=10 {
+            let source = StateSource::Current;
+            subject.receive_from_peers(3, &Message::StateEnd { nonce, source });
+        }
+        subject.advance_time(390);
+        is_voting |= stall_index >= 10 && !subject.machine.get_status().is_recovering;
+    }
+    is_voting
+}
+
+#[test]
+fn frequent_stalls_do_not_halt_a_network_whose_peers_crashed_on_timely_links_during_one() {
+    let subject = crash_peers_during_stall(130, Input::TimelyLinkClosedByPeer);
+    assert!(votes_between_frequent_stalls(subject));
+}
+
+/// The probes are overdue after that stall, as they are if a correct peer closes an idle connection.
+#[test]
+#[should_panic(expected = "no recovery ended")]
+fn frequent_stalls_do_not_halt_a_network_whose_peers_crashed_during_a_longer_one() {
+    let subject = crash_peers_during_stall(700, Input::ClosedByPeer);
+    assert!(votes_between_frequent_stalls(subject), "no recovery ended");
+}
+
+/// One of those peers may be Byzantine, and give another the last of f + 1 current answers.
+#[test]
+#[should_panic(expected = "no recovery ended")]
+fn frequent_stalls_do_not_halt_a_network_whose_peers_hung_long_ago() {
+    let (mut subject, _) = propose_first_block();
+    disconnect_peers(&mut subject, false);
+    for _ in 0..5 {
+        subject.advance_time(15_000);
+        apply_stalls(&mut subject, 1, 130);
+    }
+    assert!(votes_between_frequent_stalls(subject), "no recovery ended");
+}
+
+#[test]
+fn a_peer_that_closes_a_timely_link_during_an_interruption_is_awaited() {
+    let mut subject = crash_peers_during_stall(800, Input::TimelyLinkClosedByPeer);
+    subject.advance_time(1_000);
+    assert_eq!(measure_next_recovery_s(&mut subject), Some(66));
 }
 
 /// The peer takes the closed connection for a crash, so its own recovery would not wait for this validator.

@@ -30,6 +30,10 @@ impl Mesh {
     }
 
     pub(super) fn close_connection(&mut self, peer: usize, error: ConnectionError) {
+        if let Some(connection) = &self.peers[peer].connection {
+            let age = (connection.prober).get_estimate_age(Instant::now(), self.shared.clock);
+            self.peers[peer].estimate_at_closure = connection.prober.get_round_trip().zip(age);
+        }
         if self.peers[peer].close_connection(&error) {
             info!(plane = %self.shared.config.plane, peer, %error, "peer disconnected");
             self.pending_events.push(Event::Disconnected(peer));

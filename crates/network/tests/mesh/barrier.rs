@@ -269,6 +269,20 @@ fn only_the_end_that_did_not_close_a_connection_reports_it_closed_by_the_peer() 
     assert!(nodes[0].mesh.is_closed_by_peer(1) && !nodes[1].mesh.is_closed_by_peer(0));
 }
 
+#[test]
+fn timeliness_at_a_closure_includes_the_own_stall_before_it() {
+    let mut nodes = start_control_nodes(|config| config.probe_interval = Duration::from_millis(10));
+    let round_trip = nodes[0].mesh.get_round_trip(1).unwrap();
+    assert!(!nodes[0].mesh.was_timely_at_closure(1, TEST_TIMEOUT));
+    nodes[1].mesh.disconnect_peer(0);
+    sleep(round_trip + Duration::from_millis(300));
+    poll_until(&mut nodes[..1], |nodes| {
+        nodes[0].events.contains(&Event::Disconnected(1))
+    });
+    assert!(nodes[0].mesh.was_timely_at_closure(1, TEST_TIMEOUT));
+    assert!(!nodes[0].mesh.was_timely_at_closure(1, round_trip));
+}
+
 /// Otherwise each Byzantine peer occupies a whole receive buffer for good. Together they can reach
 /// `net.ipv4.tcp_mem`, above which the kernel drops the segments of honest peers.
 #[test]

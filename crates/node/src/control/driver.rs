@@ -391,7 +391,10 @@ impl Host {
                 MeshEvent::Connected(peer) => ControlEvent::Connected(convert_peer(peer)),
                 MeshEvent::Disconnected(peer) if self.links.mesh.is_closed_by_peer(peer) => {
                     events.push_back(ControlEvent::Disconnected(convert_peer(peer)));
-                    ControlEvent::ClosedByPeer(convert_peer(peer))
+                    match self.links.was_timely_at_closure(peer) {
+                        true => ControlEvent::TimelyLinkClosedByPeer(convert_peer(peer)),
+                        false => ControlEvent::ClosedByPeer(convert_peer(peer)),
+                    }
                 }
                 MeshEvent::Disconnected(peer) => ControlEvent::Disconnected(convert_peer(peer)),
                 MeshEvent::BarrierPassed(id) => ControlEvent::BarrierPassed(id),

@@ -131,6 +131,11 @@ impl Links {
             .filter(|_| !self.mesh.is_probe_overdue(peer, now, 2 * self.delta))
     }
 
+    /// Returns whether [`Self::get_fresh_round_trip`] was at most 2Δ when the last connection to `peer` closed.
+    pub fn was_timely_at_closure(&self, peer: usize) -> bool {
+        self.mesh.was_timely_at_closure(peer, 2 * self.delta)
+    }
+
     /// Returns the state of each link, and the total bytes sent and received.
     pub fn build_reports(
         &self,

@@ -17,6 +17,8 @@ pub enum ControlEvent {
     Disconnected(ValidatorIndex),
     /// Follows [`Self::Disconnected`] if the peer's host ended the connection.
     ClosedByPeer(ValidatorIndex),
+    /// Replaces [`Self::ClosedByPeer`] if the link was timely when this host saw the closure.
+    TimelyLinkClosedByPeer(ValidatorIndex),
     /// Follows the events of all input that had reached the host when this barrier began, except
     /// from peers that exceed their budget. Each barrier is reported once, in order.
     BarrierPassed(u64),
