@@ -85,6 +85,25 @@ fn stalls_of_under_half_the_reconnection_time_restart_the_silence_of_a_peer() {
     }
 }
 
+/// Each stall misses its tick by less than the 75 ms of `Settings::get_min_stall`. The clock remembers 16 stalls, so
+/// those can cover only half of a low `startup_timeout_ms`.
+#[test]
+fn shorter_stalls_restart_the_silence_of_a_peer_if_they_cover_half_the_reconnection_time() {
+    for (stall_count, is_awaited) in [(16, true), (4, false)] {
+        let mut subject = Subject::new();
+        subject.config.parameters.startup_timeout_ms = 1_000;
+        subject.restart_machine();
+        subject.finish_startup(1);
+        subject.activate_view(1);
+        disconnect_peers(&mut subject, false);
+        subject.advance_time(58_000);
+        apply_stalls(&mut subject, stall_count, 99);
+        subject.advance_time(10_000);
+        let duration_s = measure_next_recovery_s(&mut subject).unwrap();
+        assert_eq!(duration_s >= 60, is_awaited, "stall_count = {stall_count}");
+    }
+}
+
 /// A disconnected peer may meanwhile have ended its recovery with f + 1 current answers, and signed.
 #[test]
 fn stalls_that_add_up_to_a_long_one_interrupt_while_a_correct_peer_may_be_reconnecting() {
