@@ -29,7 +29,12 @@ A peer also closes a connection whose socket stays full. That is an interruption
 | A crash during a longer stall, or during a recovery | Use the timeliness from before the stall | Lemma 6 leaves only about Δ between an overdue probe and a correct peer's idle timeout |
 | Case 4 with another change | Inherit always | No proof, as above |
 
+With f hung and only the noise of a shared host, without a raised thread priority, one of four runs halted for 139 s. Nothing here addresses that.
+
 **Tests.** In `crates/consensus/tests/rules/`: the three that begin with `frequent_stalls`, and the two that begin with `peers_stay_known_to_be_stalled`. Three of them are expected failures.
 `timeliness_at_a_closure_includes_the_own_stall_before_it` checks the mesh. The protocol simulator reports only the older `ClosedByPeer`, so its seeds say nothing about the first fix.
+
+**Measured.** One run of each on real processes, observed for 100 s: the longest halt was 1 s in cases 1 and 2, and 8 s in case 4. Before, it was 95 to 99 s.
+2,000 seeds of the protocol simulator with a change passed from 1,810,000,000, and 1,000 without one from 1,820,000,000.
 
 **Cost.** One clock reading per closed connection. No message or stored format changes.
