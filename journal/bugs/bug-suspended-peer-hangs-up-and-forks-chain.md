@@ -28,3 +28,6 @@ Never taking a closure for a crash would be simpler. But for 66 s after every cr
 **Tests.** `a_peer_that_closes_an_untimely_connection_is_awaited`, `a_peer_that_closes_its_connection_during_an_own_short_stall_is_awaited` and `current_answers_do_not_replace_that_of_a_peer_whose_queue_has_overflowed` in `crates/consensus/tests/rules/short_stalls.rs`.
 
 **Cost.** A peer that is killed while it hangs, or while its round trip exceeds 2Δ, counts as silent instead of crashed. After an overflow, a recovery waits 66 s instead of 6 for that peer.
+
+**A gap on paper,** found by a model that checked Lemma 6: the idle timeout counted from the start of the turn that had read the last probe. After three exactly timed stalls, a peer could thus close a link that was timely for the other side.
+It now counts from the probe's handling. No test can place a stall inside a turn, so this has none.
