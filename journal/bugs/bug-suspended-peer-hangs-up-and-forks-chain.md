@@ -30,4 +30,4 @@ Never taking a closure for a crash would be simpler. But for 66 s after every cr
 **Cost.** A peer that is killed while it hangs, or while its round trip exceeds 2Δ, counts as silent instead of crashed. After an overflow, a recovery waits 66 s instead of 6 for that peer.
 
 **A gap on paper,** found by a model that checked Lemma 6: the idle timeout counted from the start of the turn that had read the last probe. After three exactly timed stalls, a peer could thus close a link that was timely for the other side.
-It now counts from the probe's handling. No test can place a stall inside a turn, so this has none.
+It now counts from the probe's handling, and never moves back. No test can place a stall inside a turn, so this has none.
