@@ -1,6 +1,6 @@
 # When a node without data gives up on a snapshot
 
-**Problem.** The decision to execute from height 1 is durable, and costs the whole log. It was also the default after 10 s without an eligible offer. A tester reached it in three ways, with at most one node down.
+**Problem.** The decision to execute from height 1 is durable, and costs the whole log. It was also the default after 10 s without an eligible offer. A model reached it in three ways, with at most one node down.
 A replay is always safe, and a wait is not always live: the peers may take no snapshot until this validator signs results.
 
 | Evidence | Follower | Validator |

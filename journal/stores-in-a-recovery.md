@@ -1,6 +1,6 @@
 # Object stores in a recovery, and as evidence of an old disk
 
-Testers showed two false assumptions in 0.6.0. A recovery took what it could not see for absent, and a start took a check without an answer for passed. Each lost a confirmed payment without a warning.
+Models showed two false assumptions in 0.6.0. A recovery took what it could not see for absent, and a start took a check without an answer for passed. Each lost a confirmed payment without a warning.
 
 One constraint shaped every fix: a node can return to 0.6.0, which decodes the manifest and the checkpoints strictly. So neither has a new field. The store has two new kinds of objects, `owner` and `changes/`, which 0.6.0 ignores.
 Three validators ran 0.6.0, this build, 0.6.0 and this build in turn on the same stores, and at each step the other release restored one of them.

@@ -14,7 +14,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 50 |
 | [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 73 |
 | [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 38 |
-| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 31 |
+| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 32 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 10 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |

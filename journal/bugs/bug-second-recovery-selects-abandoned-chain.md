@@ -11,7 +11,7 @@ Afterwards a confirmed receipt was invalid, and an abandoned payment was settled
 
 **Test.** `second_recovery_does_not_restore_abandoned_blocks_once_the_network_has_continued`.
 
-**The same with a node that has missed the decision,** from a lead of the fix's tester: its long chain is finalized, and its samples can lack every height of a short continued one. `decide` then saw no fork, and preferred the long chain.
+**The same with a node that has missed the decision,** which the model that tested the fix suspected: its long chain is finalized, and its samples can lack every height of a short continued one. `decide` then saw no fork, and preferred the long chain.
 It now counts a recovery that only the shorter chain has passed through as a fork, and asks for `--chain`. The test is `chain_of_a_node_that_has_missed_a_recovery_is_a_fork`.
 
 **Limit.** If the members begin again after `apply --abandon-unreported`, and before the network has continued, the second decision restores the abandoned blocks only up to the first one that is evicted or follows a change: 311 of 418 in one run.
