@@ -48,4 +48,4 @@ with one request per catalog of 32 segments. After a crash between a checkpoint 
 ## What stays open
 
 - The check for an old disk skips a damaged segment that no intact checkpoint lists, if the network has had a recovery. Its name does not show whether that recovery has abandoned it, and counting it would make an intact disk look old at every start. A fix needs `apply` to store the names of the segments that it abandons. The expected failure is `damaged_unlisted_segment_shows_an_old_disk_after_a_recovery`.
-- Only a read or a sample finds a flipped bit in a sealed segment. So `inspect` counts such a segment as intact below `--verify-gib`. That can keep a block that nobody can serve, but abandons none.
+- Only a read or a sample finds a flipped bit in a sealed segment. So `inspect` counts such a segment as intact below `--verify-gib`. That can keep a block that nobody can serve, but abandons none. The expected failure `log_ends_before_a_corrupt_batch_below_the_verified_bytes` shows it on a disk.

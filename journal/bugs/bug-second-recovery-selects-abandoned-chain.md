@@ -16,3 +16,5 @@ It now counts a recovery that only the shorter chain has passed through as a for
 
 **Limit.** If the members begin again after `apply --abandon-unreported`, and before the network has continued, the second decision restores the abandoned blocks only up to the first one that is evicted or follows a change: 311 of 418 in one run.
 The operator had abandoned those explicitly. `decide` said that it kept every finalized block, and now excepts those that an earlier recovery has abandoned.
+The expected failures are `second_recovery_restores_abandoned_blocks_that_are_evicted`, which gets 4 of 8 blocks, and `second_recovery_restores_abandoned_blocks_that_follow_a_change`, which gets 8 of 12.
+No fix was attempted. One needs `inspect` to report the abandoned changes, and the blocks of the abandoned segments.

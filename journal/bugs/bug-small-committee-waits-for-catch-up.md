@@ -11,3 +11,5 @@
 **Test.** `small_bare_quorum_orders_the_load_while_a_survivor_catches_up` in `crates/lanes/tests/lagging.rs`. Before, 5 validators ordered nothing.
 
 **Cost.** Commits can run further ahead of a survivor's assembly. Admission bounds that by the settlement lag.
+
+**Limit.** That bound [still pauses commits](../catch-up-under-load.md#what-stays) once nothing has settled for about 5 s. In the expected failure `lanes_that_take_over_clients_admit_the_load_during_a_catch_up_of_eight_seconds`, the commit p99 is 2.7 s.

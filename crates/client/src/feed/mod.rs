@@ -393,7 +393,62 @@ fn avoid_node(
 
 #[cfg(test)]
 mod tests {
+    use vatrena_types::{
+        Assertion, DEFAULT_INSTANT_TIMEOUT_MS, Digest, Predicate,
+        testing::{TestNetwork, parse_account},
+    };
+
     use super::*;
+    use crate::{ClientGroup, ClientOptions};
+
+    /// Returns the time until a reader has left `faulty_count` of 7 nodes in a row. Each keeps its stream's buffer
+    /// filled with pages that advance by one block, and never reach the head. The reader opens no connection.
+    async fn measure_time_at_faulty_nodes(faulty_count: NodeIndex) -> Duration {
+        let network = TestNetwork::new(7);
+        let subject = FeedSubject::Account(parse_account("alice"));
+        let client = ClientGroup::new(&network.genesis).create_client(ClientOptions::default());
+        let mut reader = client.read_feed(subject, SavedCursor::default());
+        let first_call_at = Instant::now();
+        for node in 0..faulty_count {
+            while !reader.is_node_avoided(node) {
+                let (start, started_at) = (*reader.cursor, Instant::now());
+                let end = FeedCursor::from_height(start.height + 1);
+                let assertion = Assertion {
+                    height: Height(1_000),
+                    timestamp_ms: 0,
+                    predicate: Predicate::FeedRange {
+                        subject,
+                        start,
+                        end,
+                        positions_digest: Digest::ZERO,
+                    },
+                };
+                let page = FeedPage {
+                    entries: Vec::new(),
+                    next_cursor: network.genesis.save_cursor(end),
+                    certificates: vec![network.certify_statement(assertion)],
+                    is_superseded: false,
+                    validator_index: node,
+                };
+                tokio::time::advance(Duration::from_millis(250)).await;
+                reader.accept_page(page, started_at, true, true);
+            }
+        }
+        first_call_at.elapsed()
+    }
+
+    /// A known issue: the time at a node doubles with each one that does not bring the reader to the head.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "three faulty nodes hold the reader for")]
+    async fn faulty_nodes_in_a_row_hold_a_reader_for_less_than_the_timeout_of_an_instant_payment() {
+        let instant_timeout = Duration::from_millis(DEFAULT_INSTANT_TIMEOUT_MS);
+        assert!(measure_time_at_faulty_nodes(2).await < instant_timeout);
+        let elapsed = measure_time_at_faulty_nodes(3).await;
+        assert!(
+            elapsed < instant_timeout,
+            "three faulty nodes hold the reader for {elapsed:?}"
+        );
+    }
 
     #[test]
     fn faulty_nodes_cannot_serve_every_short_page() {

@@ -333,6 +333,23 @@ fn lanes_that_take_over_clients_admit_the_load_while_settlement_pauses_for_the_t
     assert!(p99_ms <= 500, "the commit p99 is {p99_ms} ms");
 }
 
+/// A known issue: admission bounds the unsettled bytes, also while the cause is a catch-up that will end.
+#[test]
+#[should_panic(expected = "commits pause during the catch-up")]
+fn lanes_that_take_over_clients_admit_the_load_during_a_catch_up_of_eight_seconds() {
+    const DURATION_S: usize = FAULT_RUN_S + 3;
+    let scenario = create_scenario(5, vec![0.4; DURATION_S]);
+    let report = scenario.run_loop("crash and long catch-up", |pipeline, now| {
+        crash_two_validators(pipeline);
+        pipeline.settlement_paused_until = now + Duration::from_secs(8);
+    });
+    let p99_ms = report.get_commit_p99_ms(FAULT_TIME_S + 1..DURATION_S);
+    assert!(
+        p99_ms <= 1_000,
+        "commits pause during the catch-up: their p99 is {p99_ms} ms"
+    );
+}
+
 #[test]
 fn lanes_that_take_over_clients_follow_the_slowest_executor_of_the_quorum() {
     let scenario = create_scenario(5, vec![0.6; 40]);

@@ -101,6 +101,25 @@ fn log_ends_before_a_corrupt_batch_unless_another_node_has_it() {
     assert_eq!(decide_from_nodes(&nodes).unwrap().agreed.height, 12);
 }
 
+/// A known issue: only a read finds the corruption, and `inspect` reads only the last `verified_bytes`.
+#[test]
+#[should_panic(expected = "the decision keeps a block that no node can serve")]
+fn log_ends_before_a_corrupt_batch_below_the_verified_bytes() {
+    let nodes = create_nodes(&create_chain(12), &[Progress::create_uniform(12)]);
+    let path = "/node/data/batches/segments/0000000000.segment";
+    let offset = nodes[0].disk.list_written_ranges(path).last().unwrap().end / 2;
+    nodes[0].disk.corrupt_range(path, offset..offset + 1);
+    let intact_height = decide_from_nodes(&nodes).unwrap().agreed.height;
+    assert!((1..9).contains(&intact_height.0));
+    let reports = Vec::from_iter(nodes.iter().map(|node| node.inspect_files(1)));
+    let genesis = &Block::create_genesis().network.genesis;
+    let (decision, _) = decide_recovery(genesis, &reports, None).unwrap();
+    assert!(
+        decision.agreed.height <= intact_height,
+        "the decision keeps a block that no node can serve"
+    );
+}
+
 #[test]
 fn node_that_is_far_behind_keeps_its_log_up_to_a_common_sample() {
     let nodes = create_nodes(
@@ -204,6 +223,26 @@ fn unreported_blocks_are_abandoned_only_on_request_and_a_second_recovery_restore
             .to_string()
             .contains("has applied recovery 2")
     );
+}
+
+/// A known issue: `apply` removes the abandoned change, without which no certificate of the next epoch is valid.
+#[test]
+#[should_panic(expected = "the second decision ends at block")]
+fn second_recovery_restores_abandoned_blocks_that_follow_a_change() {
+    let (mut chain, random) = (create_chain(7), &mut StdRng::seed_from_u64(1));
+    for height in 8..=12 {
+        chain.push(Block {
+            is_certified: true,
+            ..chain[height - 1].create_child(random, height == 8)
+        });
+    }
+    let nodes = create_nodes(&chain, &[5, 0, 0, 12].map(Progress::create_uniform));
+    let (first, late) = (decide_from_nodes(&nodes[..3]).unwrap(), &nodes[3]);
+    late.write_changes("data/changes", &chain[12]);
+    assert_eq!(decide_from_nodes(&nodes).unwrap().agreed.height, 12);
+    apply_decision(&late.get_stopped(), late.member, first, true).unwrap();
+    let height = decide_from_nodes(&nodes).unwrap().agreed.height;
+    assert!(height == 12, "the second decision ends at block {height}");
 }
 
 /// The samples of the continued chain lack the block after the agreed one.

@@ -478,6 +478,33 @@ fn node_whose_store_has_unreported_blocks_is_refused() {
     );
 }
 
+/// The last node has sealed 8 blocks, and abandons those above 4. Returns the agreed height of a second decision.
+fn decide_after_abandoning_sealed_blocks(evicts: bool) -> Height {
+    let (chain, nodes) = (create_chain(8), create_nodes(0));
+    let decide_from_nodes = |nodes: &[StoringNode]| {
+        let (decision, _) =
+            decide_recovery(&chain[0].network.genesis, &inspect_nodes(nodes), None).unwrap();
+        decision
+    };
+    let late = &nodes[3];
+    nodes[0].write_blocks(&chain[1..=4], true);
+    late.write_blocks(&chain[1..], true);
+    late.seal_blocks(&chain[8], evicts);
+    assert_eq!(decide_from_nodes(&nodes).agreed.height, 8);
+    let first = decide_from_nodes(&nodes[..3]);
+    apply_decision(&late.get_stopped(), late.files.member, first, true).unwrap();
+    decide_from_nodes(&nodes).agreed.height
+}
+
+/// A known issue: `inspect` reads abandoned blocks only from the disk.
+#[test]
+#[should_panic(expected = "the second decision ends at block")]
+fn second_recovery_restores_abandoned_blocks_that_are_evicted() {
+    assert_eq!(decide_after_abandoning_sealed_blocks(false), 8);
+    let height = decide_after_abandoning_sealed_blocks(true);
+    assert!(height == 8, "the second decision ends at block {height}");
+}
+
 #[test]
 fn other_chain_of_a_store_is_a_fork_and_supplies_no_record() {
     let (random, chain) = (&mut StdRng::seed_from_u64(1), create_chain(8));

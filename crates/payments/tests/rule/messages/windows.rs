@@ -214,3 +214,104 @@ fn a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic() {
         }
     }
 }
+
+/// Returns banks with a window of one day, of which the first has [`MOVED_BIC`].
+fn create_funded_banks() -> Banks {
+    let mut banks = Banks::with_ledger(Some(1));
+    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+    banks
+}
+
+fn advance_days(banks: &mut Banks, day_count: usize) {
+    (0..day_count).for_each(|_| banks.advance_time(banks.get_today().add_days(1).get_start_ms()));
+}
+
+/// Returns today's payment from [`MOVED_BIC`] with the ids of `quotation`.
+fn create_quoted_payment(banks: &Banks, quotation: &Fields) -> Fields {
+    Fields {
+        uetr: quotation.uetr.clone(),
+        debtor_agent: MOVED_BIC.into(),
+        date: banks.get_today().to_string(),
+        ..Fields::create_payment(&quotation.transaction_id)
+    }
+}
+
+/// The second bank accepts an instant payment of the first, and resends that pacs.002 after the id window, when
+/// `later_bank` has [`MOVED_BIC`] and an open instant payment with the same id. Returns whether that has settled.
+fn is_later_payment_settled_by_resent_answer(later_bank: usize, quotes_date: bool) -> bool {
+    let mut banks = create_funded_banks();
+    let quotation = Fields {
+        debtor_agent: MOVED_BIC.into(),
+        date: if quotes_date { TODAY } else { "" }.into(),
+        ..Fields::create_quotation("T1")
+    };
+    let answer = quotation.format_acceptance();
+    let reserve_payment = |banks: &mut Banks, bank| {
+        let xml = create_quoted_payment(banks, &quotation).format_instant_transfer();
+        assert_eq!(banks.post_message(bank, &xml), "PDNG");
+    };
+    reserve_payment(&mut banks, 0);
+    assert_eq!(banks.post_answer(1, &answer, None), "ACSC");
+    advance_days(&mut banks, 2);
+    banks.move_bic(later_bank);
+    reserve_payment(&mut banks, later_bank);
+    banks.post_answer(1, &answer, None);
+    banks.log.last().unwrap().is_resolution()
+}
+
+#[test]
+fn a_resent_dated_answer_settles_no_later_payment() {
+    for later_bank in [0, 2] {
+        assert!(!is_later_payment_settled_by_resent_answer(later_bank, true));
+    }
+}
+
+/// A known issue: a pacs.002 without a date is assumed to be about a payment in the id window.
+#[test]
+#[should_panic(expected = "the answer has settled the new owner's payment")]
+fn a_resent_undated_answer_settles_no_payment_of_the_new_owner_of_a_bic() {
+    assert!(
+        !is_later_payment_settled_by_resent_answer(2, false),
+        "the answer has settled the new owner's payment"
+    );
+}
+
+/// A known issue, like the one above.
+#[test]
+#[should_panic(expected = "the answer has settled the later payment")]
+fn a_resent_undated_answer_settles_no_later_payment_of_the_same_bank() {
+    assert!(
+        !is_later_payment_settled_by_resent_answer(0, false),
+        "the answer has settled the later payment"
+    );
+}
+
+/// A known issue: a date beside a UETR is not compared with the payment, but rules out the forgotten ones.
+#[test]
+#[should_panic(expected = "the return has paid the new owner")]
+fn a_return_with_a_uetr_and_the_date_of_neither_payment_does_not_pay_the_new_owner_of_a_bic() {
+    let mut banks = create_funded_banks();
+    let mut quotation = Fields {
+        uetr: UETR.into(),
+        debtor_agent: MOVED_BIC.into(),
+        ..Fields::create_quotation("T1")
+    };
+    for bank in [0, 2] {
+        banks.move_bic(bank);
+        let xml = create_quoted_payment(&banks, &quotation).format_transfer();
+        assert_eq!(banks.post_message(bank, &xml), "ACSC");
+        advance_days(&mut banks, 1);
+    }
+    quotation.date = banks.get_today().to_string();
+    // The return needs a date of its own in the window.
+    let end_tag = "</RtrdIntrBkSttlmAmt>";
+    let own_date = end_tag.to_owned() + &format_element("IntrBkSttlmDt", &quotation.date);
+    let xml = quotation
+        .format_return("R1", "")
+        .replace(end_tag, &own_date);
+    let status = banks.post_message(1, &xml);
+    assert!(
+        status != "ACSC" || banks.get_last_transfer().payee != get_account(2),
+        "the return has paid the new owner"
+    );
+}
