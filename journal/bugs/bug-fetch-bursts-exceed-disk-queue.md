@@ -38,6 +38,6 @@ Without that exemption, a validator with 2 s of delay needed a slow start, and `
 
 Only the first burst exceeded 8 MB in a second. All figures are from virtual time; the fix has not run on a real slow disk.
 
-**Cost.** The third row of the times. The first burst can still exceed the limit by one round trip of the link's rate.
+**Cost.** The third row of the times. The first burst can still exceed the limit by one round trip of the link's rate. The expected failure `distant_validator_fetches_no_more_than_the_queue_of_its_slow_disk_admits` fetches 48 MB in a second.
 
 **Test.** `validator_with_a_fast_link_fetches_no_more_than_the_queue_of_its_slow_disk_admits` in crates/lanes/tests/slow_hosts.rs was an expected failure.

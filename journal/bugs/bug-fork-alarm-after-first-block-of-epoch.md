@@ -14,5 +14,6 @@ If that report fell between the node's entry and its peers' heartbeats, and the 
 **Test.** `links_from_before_the_first_block_of_an_epoch_show_no_fault`.
 
 **Remains.** By a reading of the code, the network's very first block can cause the same finding for 250 ms. A report without a finalized height also follows every restart, where it must count.
+The expected failure `links_from_before_the_first_block_of_a_network_raise_no_fork_alarm` shows it on a constructed report; no run has.
 
 **Cost.** A validator that misses the start of an epoch is counted up to 250 ms later.

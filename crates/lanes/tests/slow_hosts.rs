@@ -88,11 +88,10 @@ fn owner_that_pauses_its_reading_takes_no_peer_for_silent() {
     assert_eq!(fetched_bytes.sum::<u64>(), 0);
 }
 
-#[test]
-fn validator_with_a_fast_link_fetches_no_more_than_the_queue_of_its_slow_disk_admits() {
+/// Asserts that a laggard with a disk of 2.5 MB/s fetches no more in any second than its queue admits.
+fn assert_bounded_fetch_bursts(mut load: Load) {
     // The queue's 32 MiB, one second of the disk, and one range of 4 MB.
     const MAX_BURST_BYTES: u64 = 40_000_000;
-    let mut load = Load::with_link(5, 1_250e6, 0, |_, _| 1);
     (load.owners[1..].iter_mut()).for_each(|owner| owner.bytes_per_second = 0.5e6);
     load.run_for_ms(2_000);
     load.cluster.links.isolated_nodes.insert(LAGGARD);
@@ -112,4 +111,16 @@ fn validator_with_a_fast_link_fetches_no_more_than_the_queue_of_its_slow_disk_ad
         previous_bytes += burst_bytes;
     }
     assert!(previous_bytes > 0, "the laggard fetched nothing");
+}
+
+#[test]
+fn validator_with_a_fast_link_fetches_no_more_than_the_queue_of_its_slow_disk_admits() {
+    assert_bounded_fetch_bursts(Load::with_link(5, 1_250e6, 0, |_, _| 1));
+}
+
+/// A known issue: the requests of one round trip do not count toward the limit until the queue has been full.
+#[test]
+#[should_panic(expected = "bytes were fetched in one second")]
+fn distant_validator_fetches_no_more_than_the_queue_of_its_slow_disk_admits() {
+    assert_bounded_fetch_bursts(Load::with_link(5, 250e6, 0, |_, _| 100));
 }

@@ -366,6 +366,24 @@ fn links_from_before_the_first_block_of_an_epoch_show_no_fault() {
     }
 }
 
+/// A known issue: a control report without a finalized height also follows a restart, where its links must count.
+#[test]
+#[should_panic(expected = "the first block raises a fork alarm")]
+fn links_from_before_the_first_block_of_a_network_raise_no_fork_alarm() {
+    let has_fork_alarm = |finalized_height| {
+        let mut report = create_report(5);
+        (report.finalized.height, report.epoch_age_ms) = (Height(finalized_height), 100);
+        report.has_finalized = finalized_height > 0;
+        let control = report.control.as_mut().unwrap();
+        (control.links[2..].iter_mut()).for_each(|link| link.is_live = false);
+        report.detect_epoch_entry(Height(1), 6_000);
+        diagnose_status(&mut report);
+        report.get_finding(FindingCode::ToleranceExceeded).is_some()
+    };
+    assert!(!has_fork_alarm(0));
+    assert!(!has_fork_alarm(1), "the first block raises a fork alarm");
+}
+
 #[test]
 fn peers_that_leave_a_finished_epoch_first_are_not_down() {
     for (boundary_age_ms, expected) in [(None, true), (Some(900), false), (Some(2_001), true)] {
