@@ -30,4 +30,7 @@ Never taking a closure for a crash would be simpler. But for 66 s after every cr
 **Cost.** A peer that is killed while it hangs, or while its round trip exceeds 2Δ, counts as silent instead of crashed. After an overflow, a recovery waits 66 s instead of 6 for that peer.
 
 **A gap on paper,** found by a model that checked Lemma 6: the idle timeout counted from the start of the turn that had read the last probe. After three exactly timed stalls, a peer could thus close a link that was timely for the other side.
-It now counts from the probe's handling, and never moves back. No test can place a stall inside a turn, so this has none.
+It now counts from the probe's handling, and never moves back.
+
+The same model showed the second part on real processes. Of 16 validators, one that resumed from a stall of 25Δ closed a silent peer's connection after 0.05 s instead of 4 s, in 3 of 3 runs.
+Its first poll had spent its budget before that peer's turn, and so set the start of the idle time to a moment before the stall. Both parts need a stall inside one poll, which no test in CI can place, so they have none.

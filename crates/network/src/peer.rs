@@ -336,8 +336,8 @@ impl Peer {
             return Ok(());
         };
         if has_input || self.is_receive_paused || self.throttled_until.is_some() {
-            // The socket is not being read, so silence proves nothing.
-            connection.last_received_at = now;
+            // The socket is not being read, so silence proves nothing. After a stall, `now` can be from before it.
+            connection.last_received_at = connection.last_received_at.max(now);
         }
         if now >= connection.last_received_at + config.idle_timeout {
             return Err(ConnectionError::IdleTimeout(config.idle_timeout));
