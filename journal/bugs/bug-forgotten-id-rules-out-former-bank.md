@@ -10,15 +10,17 @@
 
 The other merges do not make this assumption. A status request gets its senders from the agents, whatever the ledger has. Among the present owners of several quoted ids, the comparison of the agents excludes the others.
 
-**Limits.** A quoted date is trusted, also beside a UETR. A pacs.002 is exempt, or each instant payment from a moved BIC whose answer has no date would time out. Its payment is open for at most an hour, and an id lasts for at least a day. So only an undated pacs.002 that a hub still resends after the whole window can select the new owner's payment, as it can a payment of the same bank that reuses the id.
+**Limits.** A quoted date is trusted if the selected payment has it. A pacs.002 is exempt, or each instant payment from a moved BIC whose answer has no date would time out. Its payment is open for at most an hour, and an id lasts for at least a day. So only an undated pacs.002 that a hub still resends after the whole window can select the new owner's payment, as it can a payment of the same bank that reuses the id.
 
-Both limits are open bugs, for which no fix was attempted:
+That exemption is an open bug, for which no fix was attempted:
 
 | Input | Why it stays | Expected failure |
 |---|---|---|
 | The undated pacs.002 | Its bytes and the remembered ledger equal those of a timely answer to the later payment. `PDNG` in both would let every such instant payment time out. With a date, it settles nothing (`a_resent_dated_answer_settles_no_later_payment`) | `a_resent_undated_answer_settles_no_payment_of_the_new_owner_of_a_bic`, `a_resent_undated_answer_settles_no_later_payment_of_the_same_bank` |
-| A return with a UETR that both owners have used, and a remembered date that neither payment has | It is a bug, since the manual lets a UETR override the date. It is fixable: only a date that the selected payment has should rule out a former owner. A return that quotes the new owner's date is a correct one of that payment | `a_return_with_a_uetr_and_the_date_of_neither_payment_does_not_pay_the_new_owner_of_a_bic` |
 
-**Test.** `a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic` in `crates/payments/tests/rule/messages/windows.rs`.
+**A gap in the first fix.** It trusted every remembered date, but a UETR overrides the date in the comparison. A model showed that a return with a UETR that both owners had used, and a remembered date that neither payment had, paid the new owner.
+Now the quoted dates rule out a former owner only if the selected payment has each of them (`has_date`), and that return gets `PDNG`. A return that quotes the new owner's date is a correct one of that payment.
+
+**Tests.** `a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic` and `a_return_with_a_uetr_and_the_date_of_neither_payment_does_not_pay_the_new_owner_of_a_bic`, which was an expected failure, in `crates/payments/tests/rule/messages/windows.rs`.
 
 **Cost.** Under an id window, a pacs.004 or camt.029 whose `DbtrAgt` has ever moved must quote the payment's date or name its bank. Networks without a window, the default, are unaffected.

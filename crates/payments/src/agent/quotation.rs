@@ -140,22 +140,10 @@ impl Agent<'_> {
         timestamp_ms: u64,
     ) -> Result<(), Mismatch> {
         let own = transaction.get_details().and_then(find_stated_date);
-        // An undated payment is delivered with the day of its first block, which a resolution may follow.
-        let timeout_ms = match transaction.is_instant_payment() {
-            true => self.genesis.get_rules().get_instant_timeout_ms(),
-            false => 0,
-        };
-        let booking_days =
-            [timestamp_ms, timestamp_ms.saturating_sub(timeout_ms)].map(Day::from_timestamp_ms);
-        let is_delivered_date = transaction.get_business_date().is_none()
-            && !self.asks_as_sender(inquiry, transaction)
-            && booking_days.contains(&stated);
         // A resending may change the date only if it has a UUID.
         let has_uuid = inquiry.has_uuid();
-        let is_follow_up_date = inquiry.namespace != IdNamespace::Payment
-            && own == Some(self.genesis.select_follow_up_date(stated));
         match own {
-            _ if own == Some(stated) || is_delivered_date || is_follow_up_date => Ok(()),
+            _ if self.has_date(inquiry, stated, transaction, timestamp_ms) => Ok(()),
             None if has_uuid || Transfer::from_transaction(transaction).is_none() => Ok(()),
             None => Err(Mismatch::create_unproven(format_args!(
                 "the payment with these ids has no date, and is not shown to be that of {stated}"
@@ -170,6 +158,30 @@ impl Agent<'_> {
                     .ok_or_else(|| Mismatch::create_proven(difference))
             }
         }
+    }
+
+    /// Returns whether `transaction`, whose receipt has `timestamp_ms`, was signed or delivered with the `stated` date.
+    pub(super) fn has_date(
+        self,
+        inquiry: &Inquiry,
+        stated: Day,
+        transaction: &Transaction,
+        timestamp_ms: u64,
+    ) -> bool {
+        let own = transaction.get_details().and_then(find_stated_date);
+        // An undated payment is delivered with the day of its first block, which a resolution may follow.
+        let timeout_ms = match transaction.is_instant_payment() {
+            true => self.genesis.get_rules().get_instant_timeout_ms(),
+            false => 0,
+        };
+        let booking_days =
+            [timestamp_ms, timestamp_ms.saturating_sub(timeout_ms)].map(Day::from_timestamp_ms);
+        let is_delivered_date = transaction.get_business_date().is_none()
+            && !self.asks_as_sender(inquiry, transaction)
+            && booking_days.contains(&stated);
+        let is_follow_up_date = inquiry.namespace != IdNamespace::Payment
+            && own == Some(self.genesis.select_follow_up_date(stated));
+        own == Some(stated) || is_delivered_date || is_follow_up_date
     }
 
     /// Fails if the network may have forgotten the ids of a payment with a date that `inquiry` quotes.

@@ -19,6 +19,9 @@ pub(super) struct Routes {
     pub may_be_outgoing: bool,
     /// Whether `OrgnlTxRef` has an agent. If not, the transaction is taken to be this bank's own.
     pub is_quoted: bool,
+    /// Whether this bank can be the sender if it has had the sender's ids, which no member has now. Before protocol
+    /// version 3, the ledger records no such owner.
+    pub may_be_unrecorded_sender: bool,
 }
 
 impl Routes {
@@ -38,6 +41,7 @@ impl Agent<'_> {
                 senders: ValidatorSet::from_iter([own]),
                 may_be_outgoing: true,
                 is_quoted,
+                may_be_unrecorded_sender: false,
             };
         }
         let debtors =
@@ -46,9 +50,9 @@ impl Agent<'_> {
                 None => self.find_named_members(&agents.debtor),
             };
         let creditors = self.find_named_members(&agents.creditor);
-        let (senders, receivers) = match is_sent_by_debtor(namespace) {
-            true => (debtors, creditors),
-            false => (creditors, debtors),
+        let (senders, receivers, sender_ids) = match is_sent_by_debtor(namespace) {
+            true => (debtors, creditors, &agents.debtor),
+            false => (creditors, debtors, &agents.creditor),
         };
         // `InstdAgt` is the other bank in either direction, unless the message is addressed to this bank's gateway.
         let other_ids = (reference.counterparty.iter())
@@ -65,6 +69,9 @@ impl Agent<'_> {
                 .collect(),
             may_be_outgoing,
             is_quoted,
+            may_be_unrecorded_sender: !sender_ids.is_empty()
+                && sender_ids.iter().all(|id| self.find_agent(id).is_none())
+                && other_banks.iter().any(|other| receivers.contains(other)),
         }
     }
 

@@ -127,8 +127,8 @@ impl Agent<'_> {
         F: Future<Output = Result<Finding<StoredPayment>, E>>,
     {
         let finding = self.select_among_owners(inquiry, look_up_claim).await?;
-        let may_miss_payment =
-            matches!(finding, Finding::Found(_)) && self.may_mean_forgotten_payment(inquiry);
+        let may_miss_payment = matches!(&finding, Finding::Found(payment)
+            if self.may_mean_forgotten_payment(inquiry, &payment.receipt));
         for &owner in &inquiry.former_owners {
             let is_selected = matches!(&finding, Finding::Found(payment)
                 if get_owner(&payment.receipt.transaction) == owner);
@@ -150,8 +150,12 @@ impl Agent<'_> {
 
     /// Returns whether `inquiry` may mean a payment whose ids have left the id window, so that no lookup rules it out.
     /// An answer does not: its payment is open for at most an hour, and an id lasts for at least a day.
-    fn may_mean_forgotten_payment(self, inquiry: &Inquiry) -> bool {
-        let earliest_date = inquiry.reference.dates.iter().copied().min();
+    /// A UETR overrides the quoted dates, so they count only if the `selected` payment has them.
+    fn may_mean_forgotten_payment(self, inquiry: &Inquiry, selected: &SettlementReceipt) -> bool {
+        let (dates, timestamp_ms) = (&inquiry.reference.dates, selected.proof.header.timestamp_ms);
+        let has_dates = (dates.iter())
+            .all(|&date| self.has_date(inquiry, date, &selected.transaction, timestamp_ms));
+        let earliest_date = dates.iter().copied().min().filter(|_| has_dates);
         inquiry.message_type != MessageType::StatusReport
             && (self.genesis.find_first_remembered_day(self.now_ms))
                 .is_some_and(|first_day| earliest_date.is_none_or(|date| date < first_day))
@@ -170,7 +174,15 @@ impl Agent<'_> {
             let finding = self.find_payment(inquiry, owner, look_up_claim).await?;
             if let Finding::Found(payment) = &finding {
                 let transaction = &payment.receipt.transaction;
-                if !self.may_select_transaction(inquiry, owner, transaction) {
+                let needs_own_lookup = inquiry.message_type == MessageType::StatusRequest
+                    && inquiry.routes.may_be_unrecorded_sender
+                    && owner != self.member;
+                if !self.may_select_transaction(inquiry, owner, transaction)
+                    || needs_own_lookup
+                        && (Box::pin(self.find_payment(inquiry, self.member, look_up_claim))
+                            .await?)
+                            .is_possible()
+                {
                     return Ok(create_sender_mismatch());
                 }
                 // A payment with the quoted agent, or an own one with the quoted UUID, ends the search. A `Void` has no agents.

@@ -702,9 +702,8 @@ fn an_own_void_does_not_answer_for_a_payment_whose_bic_has_moved() {
     check_own_void_after_moves(false);
 }
 
-/// A known issue: before protocol version 3, the ledger records no former owners.
+/// Before protocol version 3, the ledger records no former owners.
 #[test]
-#[should_panic(expected = "a request that fits two senders is answered")]
 fn an_own_void_keeps_a_request_pending_after_a_second_unrecorded_move() {
     check_own_void_after_moves(true);
 }

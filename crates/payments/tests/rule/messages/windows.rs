@@ -286,9 +286,8 @@ fn a_resent_undated_answer_settles_no_later_payment_of_the_same_bank() {
     );
 }
 
-/// A known issue: a date beside a UETR is not compared with the payment, but rules out the forgotten ones.
+/// A UETR overrides the quoted date, so that date must not rule out a forgotten payment.
 #[test]
-#[should_panic(expected = "the return has paid the new owner")]
 fn a_return_with_a_uetr_and_the_date_of_neither_payment_does_not_pay_the_new_owner_of_a_bic() {
     let mut banks = create_funded_banks();
     let mut quotation = Fields {
@@ -309,9 +308,5 @@ fn a_return_with_a_uetr_and_the_date_of_neither_payment_does_not_pay_the_new_own
     let xml = quotation
         .format_return("R1", "")
         .replace(end_tag, &own_date);
-    let status = banks.post_message(1, &xml);
-    assert!(
-        status != "ACSC" || banks.get_last_transfer().payee != get_account(2),
-        "the return has paid the new owner"
-    );
+    assert_eq!(banks.post_message(1, &xml), "PDNG NARR");
 }
