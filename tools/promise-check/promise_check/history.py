@@ -156,7 +156,10 @@ class History:
         )
         self.ledger.epoch += 1
         change = next(item for item in approvals if item.digest == digest)
-        self._retention_days = [self._retention_days, *change.retention_days][-1]
+        retention_days = [self._retention_days, *change.retention_days][-1]
+        if self._retention_days is None and retention_days is not None:
+            self.ledger.renew_claims()
+        self._retention_days = retention_days
 
     def _replay_block(self, block: Block) -> None:
         height, timestamp_ms = block.header.ref.height, block.header.timestamp_ms

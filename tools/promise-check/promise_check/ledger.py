@@ -10,7 +10,7 @@ import collections
 import csv
 import enum
 import hashlib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from decimal import Decimal
 
 from .change import Change
@@ -60,10 +60,13 @@ class Execution:
     index: int
     """The number of earlier transactions in the log."""
     window: IdWindow
+    renewal_dates: list[int] = field(default_factory=list, compare=False)
+    """The day of each change that has renewed the claims of this execution."""
 
     def get_claim_date(self) -> int:
         details = self.transaction.details
-        return self.window.compute_claim_date(details.business_date if details else None)
+        date = self.window.compute_claim_date(details.business_date if details else None)
+        return max([date, *self.renewal_dates])
 
 
 def parse_amount(text: str, decimals: int) -> int:
@@ -131,6 +134,13 @@ class Ledger:
                 ranges.append((first, last))
         return ranges
 
+    def renew_claims(self) -> None:
+        """Apply rule 5 of "Forgetting ids" in docs/ledger.md, in the boundary block."""
+        self._claims.renew_claims(self.window)
+        for execution in self.log:
+            if execution.get_claim_date() >= self.window.horizon:
+                execution.renewal_dates.append(self.window.today)
+
     def execute_transaction(
         self, transaction: Transaction, height: int, timestamp_ms: int, lane: int
     ) -> int:
@@ -166,7 +176,7 @@ class Ledger:
             return Outcome.SEQUENCE_USED
         if transaction.key != payer.key:
             return Outcome.WRONG_KEY
-        if timestamp_ms > transaction.expires_at_ms:
+        if timestamp_ms > transaction.expires_at_ms and not self._is_renewal(transaction):
             return Outcome.EXPIRED
         if details and has_ids:
             if not self.window.accepts_date(details.business_date):
@@ -179,6 +189,19 @@ class Ledger:
             change = decode_value(transaction.remittance, Change.read_from)
             return Outcome.SETTLED if change.epoch == self.epoch + 1 else Outcome.INVALID_CHANGE
         return self._apply_operation(transaction.payer, payer, transaction.operation, details)
+
+    def _is_renewal(self, transaction: Transaction) -> bool:
+        """Return whether `transaction` is a duplicate even if it has expired."""
+        details = transaction.details
+        return (
+            self.window.retention_days is not None
+            and details is not None
+            and bool(details.get_canonical_ids())
+            and transaction.operation.kind is not Kind.VOID
+            and details.business_date is not None
+            and self.window.horizon <= details.business_date < self.window.today
+            and self._claims.has_all_ids(details, self.window)
+        )
 
     def _find_first_skipped(self, transaction: Transaction) -> int:
         """Return the lowest sequence that `transaction` uses. Skipping ends at a used one."""

@@ -35,6 +35,18 @@ class IdClaims:
     def __init__(self) -> None:
         self._dates: dict[CanonicalId, int] = collections.defaultdict(lambda: -1)
 
+    def renew_claims(self, window: IdWindow) -> None:
+        """Date each claim that is in force under `window` no earlier than `window.today`."""
+        self._dates |= {
+            item: max(date, window.today)
+            for item, date in self._dates.items()
+            if date >= window.horizon
+        }
+
+    def has_all_ids(self, details: Details, window: IdWindow) -> bool:
+        ids = details.get_canonical_ids().values()
+        return all(self._dates[item] >= window.horizon for item in ids)
+
     def claim_ids(self, details: Details, window: IdWindow) -> int:
         """Claim every id of `details`, and return the mask of those that were used."""
         ids = details.get_canonical_ids()
