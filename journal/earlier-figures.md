@@ -420,3 +420,39 @@ The targets are 300,000 a second and 10 s with two billion ids, which that disk 
 |---|---|---|---|
 | 0 | 527,000; 538,000; 505,000 | 0.9 GiB | 5.3 to 6.0 s |
 | 900 million | 525,000; 516,000; 408,000 | 3.1 GiB | 3.6 to 5.9 s |
+
+## 0.6.0 on 64 hosts
+
+These are from `703b64e0` unless stated, with a mean steal of 15 to 21%. [hosts-at-0.6.0.md](hosts-at-0.6.0.md#the-runs-of-the-release) has every run. `main` ran for 20 s, alternately with 0.5.0.
+
+| | 0.6.0 | 0.5.0 | Target |
+|---|---|---|---|
+| Commit p50 | 247; 179; 225 | 259; 263; 333 | |
+| Commit p99 | **557; 281; 521** | 1,544; 451; 2,933 | 200 |
+| Settle p99 | 908; 400; 1,013 | 1,905; 585; 3,279 | 400 |
+| A proven balance, p50 | 333; 256; 310 | 384; 440; 612 | 120 |
+| Cores of the median validator | 3.3; 3.1; 3.2 | 3.5; 3.4; 3.4 | 1.8 |
+| Mean steal | 21%; 15%; 19% | 18%; 21%; 21% | |
+
+In `main-crash`, the leader crashed at 10 s, and 31 validators were down from 30 to 45 s. In `main-byzantine`, 30 lied from 5 s on, and the leader from 30 of 38 s.
+
+| Workload | Version | Committed a second | Commit p99 | Highest steal of a correct host | Target p99 |
+|---|---|---|---|---|---|
+| `main-crash` | 0.6.0 | 128,915 | A third of the payments did not settle | 56% | 500 |
+| | An earlier build, on quieter hosts | 149,849 | 1,942 | 36% | |
+| `main-crash` at 75,000 a second | 0.6.0 | 74,922; 58,472; 74,860 | 839; 12,321; 1,421 | 56%; 70%; 58% | |
+| | 0.5.0 | 70,176; 74,917; 74,847 | 6,193; 965; 1,614 | 52%; 46%; 54% | |
+| The same, in the second of the leader's crash | 0.6.0 | | 506; 492; 457 | | 450 |
+| | 0.5.0 | | 889; 909; 1,409 | | |
+| `main-byzantine` | 0.6.0 | 149,872; 103,970; 121,368 | 995; 27,591; 13,279 | 54%; 55%; 57% | 600 |
+| | An earlier build, on quieter hosts | 149,854 | 1,488 | 27% | |
+
+Each of these is one run.
+
+| Workload | Result | Target |
+|---|---|---|
+| `main-change` | The p99 was 864 in the second of the change, and 508 to 713 in the four around it | At most 250 more |
+| `catch-up`, cut off for 60 s, on links of 2,500 Mbit/s | The validator stored the log after 14 s, and had executed it after 31 s. The noise hides the effect on the others | Half of the time of the outage, for ten minutes |
+| `main-instant`, 75,000 a second | The final status took 846 at p50 and 9,527 at p99, and 1.6% timed out | p99 800 |
+| `main-feeds`, at `c48e4cbc` | A member's feed lagged 344 at p50 and 10,011 at p99 | p99 300 |
+| `target`, at `a34d524e` | At 250,000 a second, each second's commit p99 was 565 to 901, and execution fell 8 s behind. Of the burst of 550,000, about 400,000 were carried, and the whole run's p99 was 24,117 | p99 400, and 1,000 in the burst |
