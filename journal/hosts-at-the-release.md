@@ -34,7 +34,7 @@ Its process got 2.4 to 3.0 cores, of which signatures took 0.6 to 1.1, since [no
 
 ## The release
 
-The build was e91bb905, on another draw of hosts. The later commits change one line of the control plane's idle timeout, and how the gateway selects a payment.
+The build was e91bb905, on another draw of hosts. The later commits change one line of the connections' idle timeout, and how the gateway selects a payment.
 The mean steal was 11 to 17%, and one validator's host had 58 to 60% in every run. 1 to 5% of the control messages exceeded Δ in the runs with faults.
 
 `main-crash` ran for 32 s, with the leader's crash at second 5, and 31 down from second 11. In `main-byzantine`, 30 lied from second 5, and the leader joined them at 19 of 30. The budget did not allow 60 s after each fault, nor runs of 0.6.0 in between.

@@ -174,14 +174,17 @@ impl Agent<'_> {
             let finding = self.find_payment(inquiry, owner, look_up_claim).await?;
             if let Finding::Found(payment) = &finding {
                 let transaction = &payment.receipt.transaction;
+                // Any own use of the id counts, since its holder can hide a rejected duplicate with the quoted agent.
                 let needs_own_lookup = inquiry.message_type == MessageType::StatusRequest
                     && inquiry.routes.may_be_unrecorded_sender
                     && owner != self.member;
                 if !self.may_select_transaction(inquiry, owner, transaction)
                     || needs_own_lookup
-                        && (Box::pin(self.find_payment(inquiry, self.member, look_up_claim))
-                            .await?)
-                            .is_possible()
+                        && !matches!(
+                            Box::pin(self.find_payment(inquiry, self.member, look_up_claim))
+                                .await?,
+                            Finding::Absent
+                        )
                 {
                     return Ok(create_sender_mismatch());
                 }

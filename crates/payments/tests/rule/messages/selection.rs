@@ -754,6 +754,40 @@ fn check_own_void_after_moves(knows_first_owner: bool) {
 }
 
 #[test]
+fn an_own_duplicate_keeps_a_request_pending_after_a_second_unrecorded_move() {
+    let payment = Fields {
+        debtor_agent: MOVED_BIC.into(),
+        ..Fields::create_payment("T1")
+    };
+    let mut banks = settle_payment(&payment);
+    let holder = Fields {
+        debtor_agent: BICS[1].into(),
+        creditor_agent: BICS[2].into(),
+        ..payment.clone()
+    };
+    assert_eq!(banks.post_message(1, &holder.format_transfer()), "ACSC");
+    banks.move_bic(1);
+    let duplicate = Fields {
+        debtor_agent: MOVED_BIC.into(),
+        amount: "7.00".into(),
+        ..holder
+    };
+    assert_eq!(
+        banks.post_message(1, &duplicate.format_transfer()),
+        "RJCT AM05"
+    );
+    banks.directory.members[1].routing_ids.pop();
+    let request = Fields {
+        debtor_agent: MOVED_BIC.into(),
+        ..Fields::create_quotation("T1")
+    };
+    assert_eq!(
+        banks.post_message(1, &request.format_status_request("")),
+        "PDNG NARR"
+    );
+}
+
+#[test]
 fn a_return_that_is_not_due_is_deferred() {
     let payment = Fields::create_payment("T1");
     let mut banks = settle_payment(&payment);
