@@ -128,6 +128,8 @@ It omitted `change_guards`, the node's `recovery` and the ignored tests. The las
 
 Three tests that had become weaker are strict again. The disk budget is watched for 45 s. A page of an evicted feed must be read within 3 s, in any of the attempts. The owner of a full lane restarts, which fails without the holders' reports.
 
+`payment_that_waits_at_any_stage_makes_the_node_unready` failed in one of three runs of CI. It expected `payments_not_settled` to name nobody. But since e031fe73 that finding names the three lagging validators once they have reported their lag, so the test passed only by seeing it earlier. It now requires those three names.
+
 One run of CI at a load average of up to 1,000 failed in `ids_that_will_fill_the_volume_of_the_index_are_reported_with_the_remedy`. Its only validator stalled for 0.2 to 0.9 s at a time, and settled 1,058 of 3,000 payments within the client's 30 s. The test is unchanged.
 
 ## Not done

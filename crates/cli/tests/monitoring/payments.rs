@@ -38,7 +38,7 @@ fn payment_that_waits_at_any_stage_makes_the_node_unready() {
         [lagging.verdict, executing.verdict],
         [Verdict::NotServing; 2]
     );
-    let report = cluster.wait_for_finding("validator-0", Code::PaymentsNotSettled, &[]);
+    let report = cluster.wait_for_finding("validator-0", Code::PaymentsNotSettled, &[2, 3, 4]);
     assert_eq!(report.verdict, Verdict::Stopped);
 
     drop((first_writer, executors));
