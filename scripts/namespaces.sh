@@ -36,8 +36,12 @@ add_host() { # host index, uplink Mbit/s, downlink Mbit/s
   limit_device "$prefix-switch" "port$1" "$3"
 }
 
+wait_for_processes() { # process ids
+  for process_id in "$@"; do wait "$process_id" || { cat "$directory"/*.log >&2 && exit 1; }; done
+}
+
 wait_for_jobs() {
-  for job in $(jobs -p); do wait "$job" || { cat "$directory"/*.log >&2 && exit 1; }; done
+  wait_for_processes $(jobs -p)
 }
 
 add_namespace "$prefix-switch"

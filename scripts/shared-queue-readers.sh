@@ -39,7 +39,7 @@ TOML
   for configured_percent in ${CONFIGURED_PERCENTS:-100 400}; do
     echo -n "$validator_count validators, bulk_mbit_s at $configured_percent%: "
     CONFIGURED_PERCENT=$configured_percent REPORT=$directory/report.json \
-      "$(dirname "$0")/shared-queue-ledger.sh" "$directory/workload.toml"
+      "$(dirname "$0")/shared-queue-ledger.sh" "$directory/workload.toml" || (($? == 3))
     python3 - "$directory/report.json" <<'PYTHON' || exit_status=1
 import json, sys
 

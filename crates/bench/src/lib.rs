@@ -23,6 +23,7 @@ pub mod report;
 pub mod result;
 mod schedule;
 pub mod stages;
+pub mod switch;
 pub mod system;
 pub mod validator;
 pub mod workload;

@@ -13,6 +13,7 @@ use vatrena_bench::plan::{HostEntry, Plan, RunDirectory, parse_host_list};
 use vatrena_bench::plot::{ChartKind, draw_chart};
 use vatrena_bench::report::{Report, merge_results};
 use vatrena_bench::result::HostResult;
+use vatrena_bench::switch::{SwitchOptions, run_switch};
 use vatrena_bench::workload::{Overrides, Workload};
 use vatrena_bench::{load, system, validator};
 use vatrena_node::setup::PortBlock;
@@ -41,6 +42,8 @@ enum Command {
     Merge(MergeArguments),
     /// Sends payments through two gateways of a running devnet, and prints a JSON report
     Gateway(GatewayOptions),
+    /// Forwards packets between TUN devices, with a delay and random loss
+    Switch(SwitchOptions),
     /// Draws an SVG chart from reports
     Plot(PlotArguments),
     #[command(flatten)]
@@ -196,6 +199,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
                 3
             }));
         }
+        Command::Switch(options) => run_switch(options)?,
         Command::Plot(arguments) => {
             let reports = arguments.reports.iter().map(|path| Report::read_file(path));
             draw_chart(
