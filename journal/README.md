@@ -53,6 +53,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [What one verification and one decoding cost](verification-and-decoding.md)
 - [Which validators check a batch, and in which order](verification-order.md)
 - [The collapse with f validators down, and signatures before execution](signatures-before-execution.md)
+- [A batch verifier of the project's own](batch-verifier.md)
 - [Sharing the checks of signatures](shared-signature-checks.md)
 - [Fetching headers from peers of which half may lie](header-catch-up.md)
 - [Catching up under load](catch-up-under-load.md)

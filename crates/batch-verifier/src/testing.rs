@@ -97,6 +97,61 @@ fn frame_message(message: &[u8]) -> Vec<u8> {
     [&[DOMAIN.len() as u8], DOMAIN, message].concat()
 }
 
+/// The length of a recipe of [`build_messages`].
+pub const RECIPE_BYTES: usize = 40;
+
+/// Builds one signature from each [`RECIPE_BYTES`] of `input`. Most recipes give a valid one, so that a batch often
+/// has no invalid signature or only one, which no other can hide.
+pub fn build_messages(input: &[u8]) -> Vec<SignedMessage> {
+    let special_encodings = list_special_encodings();
+    let mut messages = Vec::<SignedMessage>::new();
+    for recipe in input.as_chunks::<RECIPE_BYTES>().0 {
+        let [
+            key_kind,
+            key_seed,
+            nonce_kind,
+            nonce_seed,
+            length,
+            alteration,
+            low,
+            high,
+            bytes @ ..,
+        ] = *recipe;
+        let build_point = |kind: u8, seed: u8| match kind {
+            0..240 => SecretPoint::derive_from_seed(&[seed], usize::from(kind % 8)),
+            240..255 => SecretPoint::create_with_zero_scalar(
+                special_encodings[usize::from(seed) % special_encodings.len()],
+            ),
+            255 => SecretPoint::create_with_zero_scalar(bytes),
+        };
+        let (key, nonce) = (
+            build_point(key_kind, key_seed),
+            build_point(nonce_kind, nonce_seed),
+        );
+        let mut signed = SignedMessage::sign_with_points(key, nonce, &vec![low; length.into()]);
+        let index = usize::from(u16::from_le_bytes([low, high]));
+        match alteration {
+            0..244 => {}
+            244..248 => {
+                let mut bytes = signed.key.iter_mut().chain(&mut signed.signature);
+                *bytes.nth(index / 8 % 96).expect("they have 96 bytes") ^= 1 << (index % 8);
+            }
+            248..250 => signed.message.push(0),
+            250..252 => signed.add_group_order(),
+            252..254 => signed.signature[32..].copy_from_slice(&bytes),
+            254.. => {
+                let (offset, message_count) = (Scalar::from_bytes_mod_order(bytes), messages.len());
+                signed.add_to_response(offset);
+                if let Some(earlier) = messages.get_mut(index % message_count.max(1)) {
+                    earlier.add_to_response(-offset);
+                }
+            }
+        }
+        messages.push(signed);
+    }
+    messages
+}
+
 /// Returns the points of small order and every y from p - 1 to 2^255 - 1, each with both sign bits.
 pub fn list_special_encodings() -> Vec<[u8; 32]> {
     let large_ys = (0xec..=0xff).map(|first_byte| {

@@ -1,10 +1,13 @@
 //! Every backend of this CPU must agree with `ed25519-zebra`.
 
 use curve25519_dalek::Scalar;
-use rand::{RngExt as _, SeedableRng as _, rngs::StdRng};
+use rand::{Rng as _, RngExt as _, SeedableRng as _, rngs::StdRng};
 use vatrena_batch_verifier::{
     Backend, BatchVerifier,
-    testing::{SecretPoint, SignedMessage, compare_backends, list_special_encodings},
+    testing::{
+        RECIPE_BYTES, SecretPoint, SignedMessage, build_messages, compare_backends,
+        list_special_encodings,
+    },
 };
 
 fn create_random() -> StdRng {
@@ -147,4 +150,15 @@ fn a_repeated_signature_is_checked_against_each_of_its_messages() {
     assert!(compare_backends(&messages, &mut create_random()));
     messages[299].message[0] ^= 1;
     assert!(!compare_backends(&messages, &mut create_random()));
+}
+
+#[test]
+fn batches_from_random_recipes_agree() {
+    let mut random = create_random();
+    let verdicts = Vec::from_iter((0..1_000).map(|_| {
+        let mut input = vec![0; RECIPE_BYTES * random.random_range(1..20)];
+        random.fill_bytes(&mut input);
+        compare_backends(&build_messages(&input), &mut random)
+    }));
+    assert!((200..800).contains(&count_valid(&verdicts)));
 }

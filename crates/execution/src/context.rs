@@ -24,6 +24,8 @@ pub struct ExecutionContext {
     pub snapshot_interval_blocks: u64,
     /// The memory for the filters of the payment ids.
     pub id_filter_bytes: u64,
+    /// For the payments' signatures, while the node is a validator.
+    pub signature_verifier: crate::SignatureVerifier,
     pub log: Arc<FinalizedLog>,
     pub finalized_height: WatchReader<FinalizedHeight>,
     pub is_finality_restored: WatchReader<IsFinalityRestored>,

@@ -34,6 +34,7 @@ mod reader;
 mod resolutions;
 mod result_builder;
 mod settlements;
+mod signature_verifier;
 mod signatures;
 mod snapshot;
 mod state;
@@ -72,6 +73,7 @@ pub use self::{
     feeds::BatchEntries,
     resolutions::ReserveReader,
     settlements::{LookupError, Settlements},
+    signature_verifier::{SignatureVerifier, VerifierSetting},
 };
 use self::{
     executor::Backlog, signatures::SignatureChecker, snapshot::SnapshotVersions,

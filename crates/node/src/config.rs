@@ -4,6 +4,7 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use vatrena_execution::VerifierSetting;
 pub use vatrena_storage::NodeDirectory;
 use vatrena_types::{Genesis, Parameters, PublicKey};
 
@@ -76,6 +77,9 @@ pub struct NodeConfig {
     pub snapshot_interval_blocks: u64,
     /// The most memory for the filters of the payment ids. With less, execution reads the disk more often.
     pub id_filter_mib: u64,
+    /// What verifies the payments' signatures before execution. A follower always uses the library.
+    #[serde(skip_serializing_if = "VerifierSetting::is_default")]
+    pub signature_verifier: VerifierSetting,
     /// The time that a leader's deadlines allow for one control message or sync. By default 0.4Δ, and at most Δ.
     pub hop_ms: Option<std::num::NonZeroU16>,
     /// Raises the network's `delta_ms` on this node, to restart a network whose links cannot meet it.
@@ -120,6 +124,7 @@ impl Default for NodeConfig {
             verification_pool_us: 3_000,
             snapshot_interval_blocks: 4_096,
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
+            signature_verifier: VerifierSetting::default(),
             hop_ms: None,
             min_delta_ms: None,
             min_clock_skew_ms: None,

@@ -247,6 +247,7 @@ pub(crate) fn start_subsystems(
         directory: directory.clone(),
         membership: membership.clone(),
         id_filter_bytes: config.id_filter_mib << 20,
+        signature_verifier: vatrena_execution::SignatureVerifier::new(config.signature_verifier)?,
         snapshot_interval_blocks: config.snapshot_interval_blocks,
         log: log.clone(),
         finalized_height: finalized_height.clone(),

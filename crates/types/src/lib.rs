@@ -131,7 +131,8 @@ pub use recovery_record::{BlockStatement, Recoveries, RecoveryRecord, SavedCurso
 pub use rules::{ClaimRenewal, ProtocolVersion, Rules, compute_default_ready_count};
 pub use sequences::{MAX_SEQUENCE_RANGES, SequenceCopies, SequenceRange, SequenceSet};
 pub use signature_batch::{
-    BatchBackend, SignatureCheck, find_invalid_signatures, verify_signatures,
+    BatchBackend, SignatureCheck, find_invalid_signatures, isolate_invalid_signatures,
+    verify_signatures,
 };
 pub use ticket::Ticket;
 pub use toml_text::{TomlError, parse_toml};

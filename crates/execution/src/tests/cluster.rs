@@ -267,6 +267,8 @@ impl Cluster {
                     role,
                 }),
                 id_filter_bytes: 1 << 20,
+                signature_verifier: crate::SignatureVerifier::new(crate::VerifierSetting::Auto)
+                    .unwrap(),
                 snapshot_interval_blocks: self.snapshot_interval_blocks,
                 log: Arc::new(self.write_log(index)),
                 finalized_height: finalized_height_reader,
