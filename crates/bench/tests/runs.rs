@@ -257,6 +257,7 @@ fn each_attack_is_carried_out_and_breaks_no_promise() {
         ("junk_headers", "[0]", "batches_without_parents"),
         ("complaint_flood", "[0, 1]", "hoarded_complaints"),
         ("reflect_batches", "[0, 1]", "reflected_batches"),
+        ("false_starvation", "[0, 1]", "requests_for_old_batches"),
         ("use_deadlines", "'leader'", "delayed_complaints"),
         ("starve_lane", "'leader'", "single_complaints"),
     ] {

@@ -95,6 +95,7 @@ pub enum Behavior {
     SlowLeader,
     Censor,
     FalseAck,
+    FalseStarvation,
     Flood,
     FreeRide,
     ReflectBatches,

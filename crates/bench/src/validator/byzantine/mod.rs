@@ -12,6 +12,7 @@ mod complaint_flood;
 mod delay_finality;
 mod equivocate;
 mod false_ack;
+mod false_starvation;
 mod filter;
 mod flood;
 mod free_ride;
@@ -175,6 +176,7 @@ fn create_control_strategy(behavior: Behavior) -> Box<dyn Strategy<ControlMessag
         Behavior::FailAsLeader => Box::new(use_deadlines::LeaderFailure),
         Behavior::Censor => Box::new(censor::LaneCensor),
         Behavior::FalseAck => Box::<false_ack::Acknowledgements>::default(),
+        Behavior::FalseStarvation => Box::new(false_starvation::WithheldResults),
         Behavior::Flood => Box::<flood::ControlFlood>::default(),
         Behavior::BadSync => Box::new(bad_sync::FalseState),
         Behavior::StaleRead | Behavior::ReflectBatches => Box::new(Honest),
@@ -193,6 +195,7 @@ fn create_bulk_strategy(behavior: Behavior) -> Box<dyn Strategy<BulkMessage>> {
         Behavior::VaryBody => Box::<vary_body::Bodies>::default(),
         Behavior::Silent => Box::new(silent::Silence),
         Behavior::FalseAck => Box::new(false_ack::Discarding),
+        Behavior::FalseStarvation => Box::<false_starvation::FalseLag>::default(),
         Behavior::FreeRide => Box::<free_ride::FreeRiding>::default(),
         Behavior::ReflectBatches => Box::new(reflect_batches::Reflection),
         Behavior::Flood => Box::<flood::BulkFlood>::default(),
