@@ -246,7 +246,7 @@ def activate_protocol(network: Network) -> None:
         Path("directory.toml").write_text(directory)
         for member in ["bank-b", "bank-c"]:
             network.run_command("member approve directory.toml", member)
-    options = "--protocol-version 3" + " --protect-names" * (network.old_minor == 1)
+    options = "--protocol-version 4" + " --protect-names" * (network.old_minor == 1)
     for member in MEMBERS:
         key = network.run_command("member new-encryption-key", member).strip()
         options += f" --encryption-key {key}"
@@ -389,17 +389,17 @@ def upgrade_by_rolling(
     network.program = new_program
     with run_load(network) as wait_for_file:
         wait_for_readiness(network)
-        network.make_change("--protocol-version 3")
+        network.make_change("--protocol-version 4")
         wait_for_file()
     rerun_commands("after the activation")
     assert network.processes[FOLLOWER].wait(TIMEOUT_S) != 0
-    assert "requires protocol 3" in Path(FOLLOWER, "node.log").read_text()
+    assert "requires protocol 4" in Path(FOLLOWER, "node.log").read_text()
     network.start_node(FOLLOWER, new_program)
     network.wait_for_height(FOLLOWER, network.read_height(ARCHIVED_MEMBER))
     network.program = old_program
     refusal = network.try_command("balance alice", "bank-a")
     assert refusal.returncode != 0, refusal
-    assert "requires protocol 3" in refusal.stderr, refusal
+    assert "requires protocol 4" in refusal.stderr, refusal
     network.program = new_program
 
 
@@ -409,7 +409,7 @@ def upgrade_with_stop(
     upgrade_nodes(network, new_program)
     rerun_commands("before the activation")
     refusal = network.try_command(f"{PAY} 5 --reference INV-2 --unpaid-before-upgrade", "bank-a")
-    assert "--protocol-version 3" in refusal.stdout + refusal.stderr, refusal
+    assert "--protocol-version 4" in refusal.stdout + refusal.stderr, refusal
     activate_protocol(network)
     rerun_commands("after the activation")
     migrate_archive(network)

@@ -18,8 +18,9 @@ use crate::{
 
 /// Version 1 has `commit_rule`, and no directory of members. Version 2 has the fields of version 3; see
 /// [`Genesis::has_only_checked_ids`]. Version 4 adds transport keys. Version 5 adds encryption keys, and
-/// starts in [`crate::ProtocolVersion::PAYMENT_IDS`]. Version 6 starts in [`crate::ProtocolVersion::VERSION_3`].
-pub const GENESIS_VERSION: u32 = 6;
+/// starts in [`crate::ProtocolVersion::PAYMENT_IDS`]. Version 6 starts in [`crate::ProtocolVersion::VERSION_3`],
+/// and version 7 in [`crate::ProtocolVersion::VERSION_4`].
+pub const GENESIS_VERSION: u32 = 7;
 
 const MAX_DECIMALS: u8 = 9;
 const MAX_DURATION_MS: u64 = 3_600_000;

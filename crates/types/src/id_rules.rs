@@ -80,7 +80,7 @@ impl Rules {
         if self.protocol_version < transaction.get_required_protocol() {
             Err(TransactionError::InactiveVersion(
                 "payment ids, skipped sequences, blocks and limits need protocol version 2 or later, which the members \
-                 have not activated yet (vatrena change propose --protocol-version 3)",
+                 have not activated yet (vatrena change propose --protocol-version 4)",
             ))
         } else if self.has_payment_ids() && !transaction.is_version_6() && transaction.has_ids() {
             Err(TransactionError::InactiveVersion(

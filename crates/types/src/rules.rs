@@ -38,8 +38,10 @@ impl ProtocolVersion {
     pub const PAYMENT_IDS: Self = Self(2);
     /// The rules of release 0.7.0, which `docs/upgrades.md` lists. It can directly follow version 1.
     pub const VERSION_3: Self = Self(3);
+    /// The rules of release 0.8.0, which `docs/upgrades.md` lists. It can directly follow any earlier version.
+    pub const VERSION_4: Self = Self(4);
     /// The highest version that this release implements.
-    pub const LATEST: Self = Self::VERSION_3;
+    pub const LATEST: Self = Self::VERSION_4;
     /// Stands for a future version in a rehearsal of an upgrade. It has the rules of the version before it,
     /// except that it rejects a payment of [`Self::TEST_AMOUNT`] minor units. No version follows it.
     pub const TEST: Self = Self(u16::MAX);
@@ -118,12 +120,20 @@ impl Rules {
             protocol_version: match genesis.version {
                 ..=4 => ProtocolVersion::INITIAL,
                 5 => ProtocolVersion::PAYMENT_IDS,
-                6.. => ProtocolVersion::VERSION_3,
+                6 => ProtocolVersion::VERSION_3,
+                7.. => ProtocolVersion::VERSION_4,
             },
             id_window_days: genesis.parameters.id_retention_days.0,
             instant_timeout_ms: genesis.parameters.instant_timeout_ms,
             ..Self::default()
         }
+    }
+
+    /// Returns the version whose rules apply, which is never [`ProtocolVersion::TEST`]. Each rule from
+    /// [`ProtocolVersion::VERSION_4`] on has a named predicate that compares this, and other code calls only that.
+    #[inline]
+    pub fn get_base_version(&self) -> ProtocolVersion {
+        self.test_base_version.unwrap_or(self.protocol_version)
     }
 
     /// Returns whether the rule of [`ProtocolVersion::PAYMENT_IDS`] is in force.
@@ -135,7 +145,7 @@ impl Rules {
     /// Returns whether the rules of [`ProtocolVersion::VERSION_3`] are in force.
     #[inline]
     pub fn has_version_3(&self) -> bool {
-        self.test_base_version.unwrap_or(self.protocol_version) >= ProtocolVersion::VERSION_3
+        self.get_base_version() >= ProtocolVersion::VERSION_3
     }
 
     /// Returns these rules with those of [`ProtocolVersion::VERSION_3`], unless the version is 1. Admission

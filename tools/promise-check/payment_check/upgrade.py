@@ -26,7 +26,7 @@ _RERUN_DAYS = (0, 1, 2, 3, 5, 9)
 _ID_FIELDS = ("uetr", "tx_id", "instr_id")
 _EASTERN_TIME_ZONE = "UTC-14"
 """In POSIX notation. At noon in UTC, its date is the next day."""
-_ACTIVATION_OPTIONS = ("--protocol-version", "3")
+_ACTIVATION_OPTIONS = ("--protocol-version", "4")
 
 
 @dataclass(frozen=True)

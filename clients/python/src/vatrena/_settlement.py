@@ -371,7 +371,7 @@ class SettlementCalls(SigningCalls):
             if self.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
                 raise NotSentError(
                     "payment ids need protocol version 2 or later, which the members activate with "
-                    "`vatrena change propose --protocol-version 3`"
+                    "`vatrena change propose --protocol-version 4`"
                 )
 
     def _compute_status(

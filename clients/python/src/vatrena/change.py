@@ -27,7 +27,7 @@ from .genesis import PAYMENT_IDS_PROTOCOL, Currency, Genesis, Validator
 
 _T = TypeVar("_T")
 _RENEWAL_PROTOCOL = 3
-_LATEST_PROTOCOL = 3
+_LATEST_PROTOCOL = 4
 # Stands for a future version in a rehearsal of an upgrade. It changes no rule of a client.
 _TEST_PROTOCOL = 65_535
 _FIRST_DAY = date(1970, 1, 1)

@@ -17,7 +17,7 @@ from .errors import FormatError, MissingKeyError
 from .recovery import RecoveryRecord, parse_records
 
 # The protocol version in which each version of the genesis file starts.
-_FIRST_PROTOCOLS = {1: 1, 2: 1, 3: 1, 4: 1, 5: 2, 6: 3}
+_FIRST_PROTOCOLS = {1: 1, 2: 1, 3: 1, 4: 1, 5: 2, 6: 3, 7: 4}
 PAYMENT_IDS_PROTOCOL = 2
 """The protocol version in which one transaction claims all ids of a payment."""
 _DEFAULT_INSTANT_TIMEOUT_MS = 7_000
@@ -247,7 +247,7 @@ class Genesis(_LeadingFields):
         version 2 has ended version 1, release 0.6.0 may have withheld one, which is final.
         """
         epoch = self._find_follow_up_epoch(0)
-        # Only version 3 renews the claims when it ends version 1.
+        # Only version 3 or later renews the claims when it ends version 1.
         return max(business_date, epoch.min_id_horizon) if epoch.claim_renewal else business_date
 
     def _find_follow_up_epoch(self, height: int) -> "Genesis":

@@ -210,7 +210,7 @@ fn find_exhaustion(
             "the credited account has the name of a settlement account, but another member holds it (vatrena change propose --protect-names)",
         ),
         Forecast::UnprotectedUuid => Some(
-            "the payment's UUID is already used in another encoding or field, and protocol version 2 would pay it again (vatrena lookup; vatrena change propose --protocol-version 3)",
+            "the payment's UUID is already used in another encoding or field, and protocol version 2 would pay it again (vatrena lookup; vatrena change propose --protocol-version 4)",
         ),
         Forecast::ForeignRenewal => Some(
             "the transaction has expired, and only a credential of the payer's member can renew its ids with it (vatrena lookup)",

@@ -112,7 +112,7 @@ fn validators_roll_to_a_new_protocol_version_while_clients_pay() {
         let output = run_command(network.get_path(), "status --dir bank-e");
         output
             .stdout
-            .contains("protocol version 3; 4 of 5 validators are ready for version 65535")
+            .contains("protocol version 4; 4 of 5 validators are ready for version 65535")
     });
 
     network.stop_node("bank-e");
@@ -177,12 +177,12 @@ fn propose_names_the_cause_of_an_impossible_activation() {
     let network = Network::launch(&MEMBERS[..3]);
     for (options, expected) in [
         (
-            "--protocol-version 3",
-            "protocol version 3 is already in force",
+            "--protocol-version 4",
+            "protocol version 4 is already in force",
         ),
         (
-            "--protocol-version 4",
-            "this release has only versions up to 3",
+            "--protocol-version 5",
+            "this release has only versions up to 4",
         ),
         (
             "--protocol-version 65535 --min-ready-count 1",

@@ -75,6 +75,10 @@ fn committed_rule_vectors_are_current() {
         ("from version 1 to 3", 4, Some(7), vec![(DAY, vec![create_activation(3)])], Some(16), [DAY + 2, DAY + 84]),
         ("window adopted in version 3", 6, None, set_windows(&[Some(3)]), Some(3), [DAY - 1, DAY + 97]),
         ("window shortened after its adoption", 6, None, set_windows(&[Some(3), Some(1)]), Some(1), [DAY + 1, DAY + 99]),
+        ("new in version 4", 7, Some(7), vec![], Some(7), [DAY - 5, DAY + 93]),
+        ("from version 3 to 4", 6, Some(7), vec![(DAY, vec![create_activation(4)])], Some(7), [DAY - 5, DAY + 93]),
+        ("from version 2 to 4", 5, Some(7), vec![(DAY, vec![create_activation(4)])], Some(7), [DAY - 5, DAY + 93]),
+        ("from version 1 to 4", 4, Some(7), vec![(DAY, vec![create_activation(4)])], Some(16), [DAY + 2, DAY + 84]),
     ];
     let histories = cases.map(|(name, version, retention_days, changes, window_days, horizons)| {
         let text = create_history(version, retention_days, changes).genesis.format_toml();
@@ -85,7 +89,7 @@ fn committed_rule_vectors_are_current() {
         assert_eq!(days.map(|day| rules.compute_id_horizon(day)), horizons, "{name}");
         let claim_horizons = days.map(|day| rules.compute_claim_horizon(day.get_start_ms()));
         let first_date = match name {
-            "from version 1 to 3" => Day(DAY),
+            "from version 1 to 3" | "from version 1 to 4" => Day(DAY),
             "window adopted in version 3" => Day::MIN,
             _ => horizons[0],
         };
@@ -101,27 +105,37 @@ fn committed_rule_vectors_are_current() {
 }
 
 #[test]
-fn rules_of_version_3_apply_only_after_its_activation() {
+fn rules_of_a_version_apply_only_after_its_activation() {
     let test = ProtocolVersion::TEST.0;
     for (genesis_version, activations, expected) in [
-        (4, &[][..], false),
-        (4, &[2], false),
-        (4, &[3], true),
-        (4, &[2, 3], true),
-        (5, &[], false),
-        (5, &[3], true),
-        // A rehearsal under release 0.6.0 keeps its rules.
-        (5, &[test], false),
-        (6, &[], true),
-        (6, &[test], true),
+        (4, &[][..], 1),
+        (4, &[2], 2),
+        (4, &[3], 3),
+        (4, &[2, 3], 3),
+        (4, &[4], 4),
+        (5, &[], 2),
+        (5, &[3], 3),
+        (5, &[4], 4),
+        // A rehearsal under an earlier release keeps its rules.
+        (5, &[test], 2),
+        (6, &[], 3),
+        (6, &[test], 3),
+        (6, &[4], 4),
+        (6, &[4, test], 4),
+        (7, &[], 4),
+        (7, &[test], 4),
     ] {
         let changes = (activations.iter()).map(|&version| (DAY, vec![create_activation(version)]));
         let genesis = create_history(genesis_version, None, changes.collect()).genesis;
-        let actual = [
-            genesis.get_rules().has_version_3(),
-            genesis.build_committee().has_version_3(),
-        ];
-        assert_eq!(actual, [expected; 2], "{genesis_version} {activations:?}");
+        let (rules, committee) = (genesis.get_rules(), genesis.build_committee());
+        assert_eq!(
+            [
+                (rules.get_base_version(), rules.has_version_3()),
+                (committee.get_protocol_version(), committee.has_version_3()),
+            ],
+            [(ProtocolVersion(expected), expected >= 3); 2],
+            "{genesis_version} {activations:?}"
+        );
     }
 }
 
