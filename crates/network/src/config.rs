@@ -119,8 +119,11 @@ pub struct MeshConfig {
     pub dscp: u8,
 }
 
+/// The highest transport version. [`Mesh::get_transport_version`](crate::Mesh::get_transport_version) returns
+/// that of a connection.
+pub const TRANSPORT_VERSION: u8 = 3;
 /// A release keeps the highest version of its predecessor, so that the two can connect.
-const TRANSPORT_VERSIONS: RangeInclusive<u8> = 1..=2;
+const TRANSPORT_VERSIONS: RangeInclusive<u8> = 2..=TRANSPORT_VERSION;
 /// Expedited Forwarding (RFC 3246).
 const CONTROL_DSCP: u8 = 46;
 /// [`MeshConfig::turn_budget_bytes`] of the control plane.

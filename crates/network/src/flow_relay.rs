@@ -1,7 +1,7 @@
 //! The second path of a bulk connection's [`FlowReport`]s: the control connection to the same peer.
 //!
-//! A bulk connection may have seconds of delay, while a sender's demand changes within one. So from transport
-//! version 2 on, each control probe repeats the latest report of the bulk connection, and the recipient applies
+//! A bulk connection may have seconds of delay, while a sender's demand changes within one. So each control
+//! probe repeats the latest report of the bulk connection, and the recipient applies
 //! the copy that arrives first. The report occupies a field that every probe has, and causes no probe. A peer's
 //! reports overwrite one slot, so they cost the control thread a constant time per probe and wake no thread.
 
@@ -11,9 +11,6 @@ use std::sync::{Arc, Mutex};
 use vatrena_types::{MAX_VALIDATORS, PublicKey};
 
 use crate::grant::FlowReport;
-
-/// The first transport version whose flow reports have a timestamp, and travel on both planes.
-pub(crate) const FLOW_RELAY_VERSION: u8 = 2;
 
 /// A peer's index and key. During a change, the two meshes may have different keys at one index.
 pub(crate) type PeerIdentity = (usize, PublicKey);

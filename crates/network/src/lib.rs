@@ -52,6 +52,7 @@ pub use budget::ReceiveLimit;
 pub use challenge::Challenge;
 pub use config::{
     CONTROL_POLL_BUDGET_BYTES, CONTROL_TURN_BUDGET_BYTES, MeshConfig, PeerConfig, Plane,
+    TRANSPORT_VERSION,
 };
 pub use error::{BindError, SendError};
 pub use flow_relay::FlowRelay;

@@ -46,7 +46,7 @@ pub(crate) struct FlowReport {
     /// For each priority, whether the sender has a backlog of it behind the receiver's grant.
     pub(crate) has_backlog: [bool; PRIORITY_COUNT],
     /// Milliseconds on the clock of the sender's bulk mesh, modulo [`TIMESTAMP_MODULUS`]. It differs between any
-    /// two reports of a connection. 0 under transport version 1, and in a control probe that has no report.
+    /// two reports of a connection. 0 from a node without a control plane, and in a control probe that has no report.
     pub(crate) timestamp_ms: u32,
 }
 

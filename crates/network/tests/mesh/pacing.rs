@@ -110,13 +110,12 @@ fn flooding_peer_leaves_another_its_equal_share_of_the_ingress() {
 }
 
 /// Returns the bulk meshes of `count` validators, followed by their control meshes.
-fn start_validators(count: usize, max_version: u8, ingress_rate: u64) -> Vec<Node> {
+fn start_validators(count: usize, has_relay: bool, ingress_rate: u64) -> Vec<Node> {
     let relays: Vec<_> = (0..count).map(|_| FlowRelay::default()).collect();
     let start_plane = |plane| {
         let mut nodes = start_nodes(count, |index, config, _| {
             config.plane = plane;
-            config.transport_versions = 1..=if index == 0 { max_version } else { 2 };
-            config.flow_relay = Some(relays[index].clone());
+            config.flow_relay = (has_relay || index > 0).then(|| relays[index].clone());
             config.probe_interval = Duration::from_millis(20);
         });
         if plane == Plane::Bulk {
@@ -133,8 +132,7 @@ fn start_validators(count: usize, max_version: u8, ingress_rate: u64) -> Vec<Nod
 
 #[test]
 fn grant_overtakes_a_delayed_bulk_connection() {
-    let mut nodes = start_validators(2, 2, 0);
-    assert_eq!(nodes[1].mesh.get_transport_version(0), Some(2));
+    let mut nodes = start_validators(2, true, 0);
     nodes[1].mesh.set_receive_paused(0, true);
     nodes[0].mesh.set_ingress_rates([Some(64 * MIB); 3]);
     let flows = [(1, 0, Priority::Live)];
@@ -144,9 +142,8 @@ fn grant_overtakes_a_delayed_bulk_connection() {
 }
 
 #[test]
-fn grant_stays_on_the_bulk_connection_under_transport_version_1() {
-    let mut nodes = start_validators(2, 1, 0);
-    assert_eq!(nodes[1].mesh.get_transport_version(0), Some(1));
+fn grant_stays_on_the_bulk_connection_without_a_flow_relay() {
+    let mut nodes = start_validators(2, false, 0);
     nodes[1].mesh.set_receive_paused(0, true);
     nodes[0].mesh.set_ingress_rates([Some(64 * MIB); 3]);
     let (flows, start) = ([(1, 0, Priority::Live)], Instant::now());
