@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use strum::VariantNames;
 use vatrena_types::{
     BatchId, BlockHeader, BlockRef, Certificate, CommitCertificate, DecodeError, Digest, Height,
     Signature, Statement, Ticket, ValidatorIndex, decode, encode,
@@ -66,7 +67,8 @@ pub enum StateSource {
 }
 
 /// A control message. The sender is known from the connection, so only transferable content is signed.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum Message {
     /// To all, whenever Δ passes without an echo.
     Heartbeat {
@@ -206,6 +208,11 @@ impl Message {
         let bytes = encode(&(MESSAGE_VERSION, self));
         check_size(bytes.len(), validator_count)?;
         Ok(bytes)
+    }
+
+    /// Returns the name of the variant that `bytes` encode, without decoding them.
+    pub fn get_type_name(bytes: &[u8]) -> Option<&'static str> {
+        Self::VARIANTS.get(usize::from(*bytes.get(1)?)).copied()
     }
 
     /// Decodes a message. Signatures and indexes are checked later, by the state machine.

@@ -34,6 +34,7 @@ mod link_budget;
 mod listen;
 mod mesh;
 mod pacer;
+mod packet_counts;
 mod peer;
 mod preface;
 mod probe;
@@ -64,6 +65,7 @@ pub use link_budget::{
 pub use listen::bind_tcp_listener;
 pub use mesh::{CONNECTION_LIMIT, Event, Mesh, Waker};
 pub use pacer::Rates;
+pub use packet_counts::PacketCounts;
 pub use peer::PeerStatistics;
 pub use preface::encode_dialer_preface;
 pub use rate_control::{BulkShares, DelaySample, QueueingDelay, RateController};

@@ -99,6 +99,7 @@ pub struct Status {
     pub bulk_links: Mutex<Vec<BulkLinkStatus>>,
     pub bulk_bytes_sent: Gauge,
     pub bulk_bytes_received: Gauge,
+    pub bulk_packets: Mutex<vatrena_network::PacketCounts>,
     pub batch_traffic: Mutex<vatrena_lanes::Traffic>,
 
     // Every thread but control, which keeps its own statistics.

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod leaders;
+mod packets;
 mod seeds;
 mod traffic;
 
@@ -27,6 +28,8 @@ enum Command {
     Cpu(attacks::CpuArguments),
     /// Runs clients, admission and links of limited capacity in a closed loop, and prints each second.
     Traffic(traffic::TrafficArguments),
+    /// Counts the control messages and writes of the main job, without faults and with f silent validators.
+    Packets(packets::PacketArguments),
     /// Visits every state of an abstract model of the consensus rules.
     Model(ModelConfig),
 }
@@ -42,6 +45,7 @@ fn main() -> ExitCode {
         }
         Command::Cpu(arguments) => ExitCode::from(u8::from(!arguments.measure_iterations())),
         Command::Traffic(arguments) => ExitCode::from(u8::from(!arguments.run_traffic())),
+        Command::Packets(arguments) => ExitCode::from(u8::from(!arguments.count_packets())),
         Command::Model(config) => run_model(&config),
     }
 }

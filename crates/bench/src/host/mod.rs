@@ -9,6 +9,7 @@ mod process;
 mod status;
 mod supervisor;
 mod throttle;
+mod traffic;
 
 use std::path::PathBuf;
 use std::process::Command;

@@ -54,6 +54,8 @@ pub struct Observations {
     pub control_bytes_sent: u64,
     /// By cause.
     pub batch_bytes: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub traffic: super::traffic::TrafficTotals,
     /// By second of the run: the messages received while both ends of their link were non-faulty.
     pub control_delays: BTreeMap<usize, ControlDelays>,
     /// The same messages, by their sender.
@@ -107,6 +109,7 @@ impl Monitor {
     pub fn handle_restart(&mut self) {
         self.previous_bytes_sent = [0; 2];
         self.previous_batch_bytes.clear();
+        self.observations.traffic.handle_restart();
         self.previous_stages = StageHistograms::default();
     }
 
@@ -128,6 +131,7 @@ impl Monitor {
             *previous = count.min(*previous);
         }
         let observations = &mut self.observations;
+        (observations.traffic).record_status(status, clock.get_time_s());
         let [bulk_bytes, control_bytes] = bytes_sent;
         observations.bulk_bytes_sent += bulk_bytes - self.previous_bytes_sent[0];
         observations.control_bytes_sent += control_bytes - self.previous_bytes_sent[1];

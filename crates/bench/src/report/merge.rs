@@ -334,6 +334,7 @@ fn build_validator_report(
         bytes_sent: observations.bulk_bytes_sent + observations.control_bytes_sent,
         control_bytes_sent: observations.control_bytes_sent,
         batch_bytes: observations.batch_bytes.clone(),
+        traffic_per_second: observations.traffic.compute_rates(),
         control_delay_max_ms: control_delays.get_max_delay_ms(),
         delta_breaches: control_delays.breach_count,
         late_received_percent: control_delays.get_breach_percent(),

@@ -107,6 +107,9 @@ pub struct ValidatorReport {
     pub control_bytes_sent: u64,
     /// The bytes of batches that it sent or received, by cause.
     pub batch_bytes: BTreeMap<String, u64>,
+    /// Its segments and wake-ups on each plane, and its control messages by type.
+    #[serde(default)]
+    pub traffic_per_second: BTreeMap<String, f64>,
     pub control_delay_max_ms: f64,
     pub delta_breaches: u64,
     /// The shares of the control messages that it received, and of those that it sent, over Δ.

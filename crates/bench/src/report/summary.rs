@@ -192,6 +192,8 @@ impl Display for Report {
         write_row("p50/p99 ms", stages.collect::<Vec<_>>().join(", "))?;
         write_row("validators", self.format_resources())?;
         write_row("x ledger", self.format_batch_bytes())?;
+        write_row("packets/s", self.format_traffic(&["control.", "bulk."]))?;
+        write_row("messages/s", self.format_traffic(&["messages."]))?;
         write_row("mean cores", self.format_threads())?;
         write_row(
             "load",
@@ -464,6 +466,27 @@ impl Report {
             )
         });
         format!("mean/max {}", entries.collect::<Vec<_>>().join(", "))
+    }
+
+    /// Lists the rates whose names have one of `prefixes`, as the mean over the validators without a fault.
+    fn format_traffic(&self, prefixes: &[&str]) -> String {
+        let validators: Vec<_> = (self.validators.iter())
+            .filter(|entry| !(self.faults).is_faulty_between(entry.index, 0.0, f64::INFINITY))
+            .collect();
+        let mut means = BTreeMap::<_, f64>::new();
+        for (name, rate) in validators
+            .iter()
+            .flat_map(|entry| &entry.traffic_per_second)
+        {
+            if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+                *means
+                    .entry(name.trim_start_matches("messages."))
+                    .or_default() += rate / validators.len() as f64;
+            }
+        }
+        let entries = means.iter().filter(|(_, mean)| **mean >= 1.0);
+        let entries = entries.map(|(name, mean)| format!("{name} {mean:.0}"));
+        entries.collect::<Vec<_>>().join(", ")
     }
 
     fn format_threads(&self) -> String {

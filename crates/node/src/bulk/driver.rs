@@ -522,6 +522,7 @@ impl Driver {
             .set_value(BulkRoundTripMicros(round_trip_us));
         status.bulk_bytes_received.set(self.received_bytes);
         status.bulk_bytes_sent.set(self.mesh.get_sent_bytes());
+        *status.bulk_packets.lock() = self.mesh.read_packet_counts();
     }
 }
 

@@ -315,6 +315,7 @@ impl Driver {
             phase: convert_phase(&status),
             bytes_sent,
             bytes_received,
+            traffic: host.links.build_traffic_report(),
             stalls: host.links.own_stalls.statistics.clone(),
             last_blame: host.last_blame.clone(),
             startup_wait: host.startup_wait,

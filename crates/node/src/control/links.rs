@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use tracing::warn;
 use vatrena_consensus::ConsensusStatus;
 use vatrena_network::{BindError, Frame, Mesh, MeshConfig, Priority, SendError};
-use vatrena_replica::control_plane::ControlFrame;
+use vatrena_replica::control_plane::{ControlFrame, MessageCounts};
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
 use super::{ControlLinkReport, StorageFaults, own_stalls::OwnStalls};
+use crate::TrafficReport;
 
 /// How long, beyond Δ, a peer's report of its faults applies. The peer repeats it four times a second.
 const FAULT_REPORT_LIFETIME: Duration = Duration::from_secs(2);
@@ -19,6 +20,7 @@ pub(super) struct Links {
     reports: Vec<ControlLinkReport>,
     pub own_stalls: OwnStalls,
     created_at: Instant,
+    sent_messages: MessageCounts,
     /// When the last consensus message of each peer was handled, on any connection.
     last_message_times: Vec<Option<Instant>>,
     /// The last faults that each peer has reported, and when.
@@ -34,6 +36,7 @@ impl Links {
             reports: vec![ControlLinkReport::default(); peer_count],
             own_stalls: OwnStalls::default(),
             created_at: Instant::now(),
+            sent_messages: MessageCounts::default(),
             last_message_times: vec![None; peer_count],
             fault_reports: vec![None; peer_count],
         }
@@ -57,6 +60,8 @@ impl Links {
         frame: ControlFrame,
         deadline: Option<Instant>,
     ) {
+        let connected = (recipients.iter()).filter(|&peer| self.mesh.is_connected(peer.into()));
+        self.sent_messages.record_frame(&frame, connected.count());
         let frame = Frame {
             head: frame.encode_head(),
             body: frame.payload,
@@ -75,6 +80,10 @@ impl Links {
                 self.mesh.disconnect_peer(peer);
             }
         }
+    }
+
+    pub fn build_traffic_report(&mut self) -> TrafficReport {
+        TrafficReport::new(self.mesh.read_packet_counts(), &self.sent_messages)
     }
 
     /// Records the delay of a message that is handled at `now`, and the gap before it.

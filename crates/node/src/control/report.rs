@@ -164,6 +164,8 @@ pub struct ControlReport {
     pub boundary_age_ms: Option<u64>,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    #[serde(default)]
+    pub traffic: crate::TrafficReport,
     /// The intervals of over Δ in which the control thread did not run.
     pub stalls: LatencyStatistics,
     /// The last leader that this validator blamed.

@@ -314,6 +314,10 @@ impl StatusCollector {
             starvation_percent: (100.0 * traffic.starvation_share).round() as u64,
             bulk_bytes_sent: status.bulk_bytes_sent.get(),
             bulk_bytes_received: status.bulk_bytes_received.get(),
+            bulk_traffic: crate::TrafficReport::new(
+                *status.bulk_packets.lock(),
+                &Default::default(),
+            ),
             index: *status.index.lock(),
             id_window_days: membership.genesis.get_rules().id_window_days,
             scan: status.scan.lock().clone(),

@@ -231,6 +231,16 @@ fn list_tables(report: &StatusReport) -> Vec<Vec<Row<'_>>> {
         report.batch_bytes.iter().map(|(cause, &size_bytes)| (label("cause", cause), vec![
             ("batch_bytes", "Bytes of batches. Sent: direct as the owner, relayed, served on request from the peer's credit, served_spare from spare capacity; shed is not relayed for lack of capacity. Received: pushed and fetched as the first copy, duplicate, discarded. Estimated requests: declined, timed_out, hedged", Value::Counter(size_bytes)),
         ])).collect(),
+        report.iter_traffic().flat_map(|(plane, traffic)| traffic.segment_counts.iter().map(move |(kind, &count)| ([label("plane", &plane), label("kind", kind)].concat(), vec![
+            ("sent_segments", "TCP segments to peers: those with data, the retransmitted ones among them, and those with only an ack", Value::Counter(count)),
+        ]))).collect(),
+        report.iter_traffic().map(|(plane, traffic)| (label("plane", &plane), vec![
+            ("wake_ups", "Wake-ups of the plane's thread", Value::Counter(traffic.wake_up_count)),
+        ])).collect(),
+        report.control.iter().map(|control| &control.traffic).flat_map(|traffic| traffic.message_counts.iter().zip(traffic.message_bytes.values())).map(|((name, &count), &size_bytes)| (label("type", name), vec![
+            ("control_sent_messages", "Control messages, counted once for each recipient", Value::Counter(count)),
+            ("control_sent_message_bytes", "Their bytes, without the transport's framing", Value::Counter(size_bytes)),
+        ])).collect(),
         report.fetch_waits_ms.iter().map(|(limit, &time_ms)| (label("limit", limit), vec![
             ("fetch_wait_milliseconds", "How long due requests for ordered batches have waited: for what live batches leave of the ingress rate, for the catch_up rate, for verification and the disk, or for the reading of earlier input. A node that lags without waiting waits for its sources", Value::Counter(time_ms)),
         ])).collect(),

@@ -105,6 +105,8 @@ pub struct StatusReport {
     pub throughput_history: Vec<u64>,
     pub bulk_bytes_sent: u64,
     pub bulk_bytes_received: u64,
+    #[serde(default)]
+    pub bulk_traffic: crate::TrafficReport,
     /// The bytes of batches that were sent or received, by cause.
     #[serde(default)]
     pub batch_bytes: std::collections::BTreeMap<String, u64>,
@@ -320,6 +322,12 @@ impl StatusReport {
 
     pub fn is_own_index(&self, index: usize) -> bool {
         self.own_index.map(usize::from) == Some(index)
+    }
+
+    /// Returns the name and the traffic of each plane that the node runs.
+    pub fn iter_traffic(&self) -> impl Iterator<Item = (&'static str, &crate::TrafficReport)> {
+        let control = (self.control.iter()).map(|control| ("control", &control.traffic));
+        control.chain([("bulk", &self.bulk_traffic)])
     }
 
     /// Returns the TCP payload bytes sent to peers on both planes.

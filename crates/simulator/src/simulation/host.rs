@@ -29,9 +29,6 @@ use super::{
 /// An index into [`World::hosts`]. It equals the validator index, except for a second twin.
 pub(super) type HostIndex = usize;
 
-/// The default of the node's `acknowledgement_delay_ms`.
-const LAZY_DELAY: Duration = Duration::from_millis(5);
-
 const STEAL_PERIOD: Duration = Duration::from_millis(120);
 
 pub(super) struct Host {
@@ -151,7 +148,7 @@ impl Host {
         let chain = ChainThread::recover(self, now.monotonic, seed);
         let config = Config {
             checkpoint_record_count: scenario.checkpoint_record_count,
-            lazy_delay: LAZY_DELAY.min(scenario.get_delta() / 2),
+            lazy_delay: scenario.lazy_delay.min(scenario.get_delta() / 2),
             long_stall: LONG_STALL_DELTAS * scenario.get_delta(),
             max_stall: scenario.max_stall,
             removed_rules: scenario.removed_rules,

@@ -56,7 +56,7 @@ use self::{
 };
 pub use self::{
     checker::RoundStatement,
-    control::CpuModel,
+    control::{ControlTraffic, CpuModel},
     generation::FIRST_NEAR_BYZANTINE_SEED,
     incident::Incident,
     payments::{BatchCommit, PaymentDelays, PaymentStage},
@@ -106,6 +106,7 @@ struct World {
     payments: Payments,
     progress: Progress,
     coverage: Coverage,
+    control_traffic: ControlTraffic,
     failure: Option<Failure>,
 }
 
@@ -183,6 +184,7 @@ impl World {
             payments: Payments::new(scenario.validator_count),
             progress: Progress::new(scenario.validator_count, scenario.fault_period),
             coverage: Coverage::default(),
+            control_traffic: ControlTraffic::default(),
             failure: None,
             random,
             committee,
@@ -242,6 +244,7 @@ impl World {
             committed_height,
             committed_hash: self.checker.chain[committed_height.0 as usize].get_hash(),
             coverage: self.coverage,
+            control_traffic: self.control_traffic,
         }
     }
 

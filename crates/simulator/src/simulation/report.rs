@@ -200,6 +200,7 @@ pub struct Report {
     /// The hash of the last committed block. Through its timestamps, it depends on the whole run.
     pub committed_hash: Digest,
     pub coverage: Coverage,
+    pub control_traffic: super::ControlTraffic,
 }
 
 impl Report {

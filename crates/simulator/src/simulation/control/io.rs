@@ -122,6 +122,10 @@ impl ControlIo for IterationIo<'_> {
         deadline: Option<Duration>,
     ) {
         self.meter.count_event(frame.payload.len());
+        let honest_count = recipients.intersect(&self.world.honest).len();
+        if let Some(traffic) = self.world.find_traffic_counters(self.host) {
+            traffic.messages.record_frame(&frame, honest_count);
+        }
         if !self.world.hosts[self.host].is_byzantine {
             if frame.channel == ControlChannel::Consensus {
                 self.world

@@ -4,6 +4,7 @@
 mod cost;
 mod io;
 mod mesh;
+mod traffic;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -15,7 +16,7 @@ use vatrena_replica::{
 };
 use vatrena_types::{FinalizedBlock, ValidatorIndex, ValidatorSet};
 
-pub use self::cost::CpuModel;
+pub use self::{cost::CpuModel, traffic::ControlTraffic};
 use self::{
     io::{Effect, IterationIo},
     mesh::{ControlMesh, Delivery, SocketBuffers},
@@ -84,6 +85,12 @@ pub(super) fn encode_frame(channel: ControlChannel, payload: &Bytes) -> Bytes {
 impl World {
     fn get_control_thread(&mut self, host: HostIndex) -> &mut ControlThread {
         (self.get_process(host).control.as_mut()).expect("no iteration is running")
+    }
+
+    /// Returns the counters, if the traffic of `host` counts at this time.
+    fn find_traffic_counters(&mut self, host: HostIndex) -> Option<&mut ControlTraffic> {
+        (self.now >= ControlTraffic::START_TIME && !self.hosts[host].is_byzantine)
+            .then_some(&mut self.control_traffic)
     }
 
     /// Returns the frame of `message`, or `None` if the mesh would refuse its size.
@@ -177,6 +184,9 @@ impl World {
         process.status = thread.plane.get_status();
         process.control = Some(thread);
 
+        if let Some(traffic) = self.find_traffic_counters(host) {
+            traffic.iteration_count += 1;
+        }
         self.check_iteration_time(host, cpu_time);
         let time = self.hosts[host].clock.convert_deadline(deadline);
         self.wake_control_thread(host, time.max(self.now));
@@ -208,6 +218,11 @@ impl World {
                 }
             }
             Effect::Write(peer, frames) => {
+                if self.honest.contains(peer)
+                    && let Some(traffic) = self.find_traffic_counters(host)
+                {
+                    traffic.write_count += 1;
+                }
                 let event = LinkEvent::Control(frames);
                 self.send_link_event(host, time, Plane::Control, peer, 0, event);
             }
