@@ -172,3 +172,14 @@ fn recovery_from_stores_keeps_every_payment_and_old_disks_do_not_fork() {
 fn scan_repairs_the_framing_of_a_record() {
     run_simulator("--scenario corrupt-framing");
 }
+
+#[test]
+fn spare_count_is_never_too_high() {
+    assert_coverage(
+        "--scenario spare-count --seeds 8",
+        &[
+            "the spare count is 0, as it must be",
+            "the spare count is positive and exact",
+        ],
+    );
+}

@@ -61,23 +61,22 @@ pub fn check_planned_stop(report: &StatusReport) -> Result<()> {
         !is_changing && !report.is_entering_epoch && report.get_phase() != Some(Phase::Starting),
         "do not stop this validator now: it is starting or entering an epoch, so it cannot count the faults yet"
     );
-    let members = report.members.iter().enumerate();
-    let faulty_count = members
-        .filter(|&(index, member)| {
-            // The state ignores a brief fault of a link between peers, but a refused check is simply repeated.
-            report.is_own_index(index)
-                || member.state != MemberState::Timely
-                || report.iter_unlinked_indexes(index).next().is_some()
-        })
-        .count();
+    // The stop of either end of a faulty link explains that link, so the selection is made anew.
+    let known_faulty = report.select_validators(|index, member| {
+        report.is_own_index(index)
+            || report.is_peer_report_missing(index)
+            || !matches!(member.state, MemberState::Timely | MemberState::LinkFault)
+    });
+    let fault_set = report.build_breach_graph().find_fault_set(known_faulty);
+    let faulty_count = fault_set.len();
     ensure!(
         faulty_count <= tolerance.tolerated_count,
         "do not stop this validator now: {faulty_count} would be faulty, and the network tolerates {}",
         tolerance.tolerated_count
     );
-    let accepting_count = (report.iter_accepting_indexes())
-        .filter(|&index| !report.is_own_index(index))
-        .count();
+    let accepting_count = (report.select_validators(|index, _| !report.lacks_disk_space(index)))
+        .subtract(&fault_set)
+        .len();
     // The operator of a full validator must be able to enlarge its disk.
     ensure!(
         report.api.lacks_disk_space || accepting_count >= report.quorum,

@@ -115,7 +115,7 @@ pub struct Status {
     pub is_lagging: AtomicBool,
     /// Whether the API refuses payments for lack of disk space.
     pub lacks_disk_space: AtomicBool,
-    /// The voters to which a connection is missing, late or silent. The control thread never waits for this lock.
+    /// The voters to which a connection was recently missing, late or silent. The control thread never waits for this lock.
     pub unlinked_indexes: Mutex<Vec<u8>>,
     // Scan threads.
     pub store: Mutex<Option<vatrena_storage::TierReport>>,

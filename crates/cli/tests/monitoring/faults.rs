@@ -80,8 +80,8 @@ impl Drop for HungThread {
 #[derive(Default)]
 pub struct LinkFaults {
     pub delay_ms: AtomicU64,
-    /// The only peer to which `delay_ms` applies.
-    pub delayed_peer: Mutex<Option<usize>>,
+    /// The only peers to which `delay_ms` applies.
+    pub delayed_peers: Mutex<Option<Vec<usize>>>,
     /// From this time the delay grows steadily, as on a link that is slower than its traffic.
     pub queue_start_time: Mutex<Option<Instant>>,
     pub is_cut: AtomicBool,
@@ -176,8 +176,8 @@ impl Link for FaultyLink {
         buffers: &[IoSlice<'_>],
     ) -> io::Result<usize> {
         let queue_start_time = self.faults.queue_start_time.lock().unwrap().unwrap_or(now);
-        let delayed_peer = *self.faults.delayed_peer.lock().unwrap();
-        let is_delayed = delayed_peer.is_none() || delayed_peer == self.peer;
+        let is_delayed = (self.faults.delayed_peers.lock().unwrap().as_ref())
+            .is_none_or(|peers| self.peer.is_some_and(|peer| peers.contains(&peer)));
         let delay =
             Duration::from_millis(u64::from(is_delayed) * self.faults.delay_ms.load(Relaxed))
                 + (now - queue_start_time) / QUEUE_GROWTH_DIVISOR;

@@ -6,6 +6,7 @@
 mod alerts;
 mod backfill;
 mod browser;
+mod bursts;
 mod changes;
 mod command;
 mod disk_shares;
@@ -28,6 +29,7 @@ use vatrena_node::operator::FindingCode;
 #[test]
 fn every_finding_is_awaited_by_a_test() {
     let sources = [
+        include_str!("bursts.rs"),
         include_str!("changes.rs"),
         include_str!("command.rs"),
         include_str!("storage.rs"),

@@ -45,13 +45,13 @@ fn late_majority_is_named_and_listed_before_the_timely_peer() {
     }
     let browser = Browser::start_session(&cluster.get_path("."));
     browser.open_page(&cluster, "validator-0");
-    cluster.wait_for_finding("validator-0", Code::OwnDeltaBreach, &[2, 3, 4]);
+    cluster.wait_for_finding("validator-0", Code::DeltaBreach, &[2, 3, 4]);
     wait_until(
         "the page names the late peers, and lists them first",
         || {
             // Under a late leader payments stop, and that finding repeats its cause's parties.
             let parties =
-                browser.read_text("[data-key=own_delta_breach] ul, [data-key=no_finality] ul");
+                browser.read_text("[data-key=delta_breach] ul, [data-key=no_finality] ul");
             let rows = browser.read_text("#members");
             ["member-2", "member-3", "member-4"]
                 .iter()

@@ -47,13 +47,13 @@ fn slow_links_are_named_before_and_after_they_breach_delta() {
     for peer in &peers {
         peer.control.delay_ms.store(2 * delta_ms, Relaxed);
     }
-    let report = cluster.wait_for_finding(OBSERVER, Code::OwnDeltaBreach, &[]);
-    assert_ne!(report.members[0].state, MemberState::Late);
-    let tolerance = report.tolerance.unwrap();
-    assert_eq!(
-        (*tolerance.count_faulty().end(), tolerance.spare_count),
-        (4, 0)
-    );
+    // The peers also report each other, so this node's link is not the cause.
+    cluster.wait_for_report(OBSERVER, "three late peers", |report| {
+        let tolerance = report.tolerance.as_ref().unwrap();
+        assert_eq!(tolerance.spare_count, 0);
+        report.members[0].state == MemberState::Timely
+            && tolerance.summary == "3 faulty, 1 tolerated: exceeded"
+    });
 }
 
 #[test]

@@ -82,8 +82,39 @@ fn broken_link_between_two_other_validators_lowers_the_spare_count() {
         config.bulk_listen.set_port(reserve_ports(1))
     });
     cluster.start_node("validator-3");
-    let report = cluster.wait_for_finding("validator-0", Code::PeerLinkDown, &[3, 4]);
-    assert_eq!(report.tolerance.unwrap().spare_count, 0);
+    cluster.wait_for_finding("validator-0", Code::PeerLinkDown, &[3, 4]);
+    cluster.wait_for_report("validator-0", "one fault", |report| {
+        let spare_count = report.tolerance.as_ref().unwrap().spare_count;
+        assert!(spare_count <= 1);
+        spare_count == 1
+    });
+    // The worst choice leaves both ends of the link running.
+    cluster.stop_node("validator-1", Signal::TERM);
+    cluster.wait_for_report("validator-0", "two faults", |report| {
+        report.tolerance.as_ref().unwrap().summary == "2 faulty, 2 tolerated: no more may fail"
+    });
+    let mut payment = cluster.start_payment(0);
+    assert!(
+        payment.wait_for_exit().success(),
+        "{}",
+        payment.read_output()
+    );
+}
+
+#[test]
+fn validator_with_another_delta_counts_as_faulty() {
+    let mut cluster = Cluster::create_monitored(4, DELTA_MS);
+    cluster.edit_config("validator-2", |config| config.min_delta_ms = Some(300));
+    cluster.start_validators();
+    for name in ["validator-0", "validator-2"] {
+        let report = cluster.wait_for_finding(name, Code::TimingMismatch, &[2]);
+        let finding = report.get_finding(Code::TimingMismatch).unwrap();
+        assert!(
+            finding.parties[0].detail.contains("Δ = 300 ms"),
+            "{finding}"
+        );
+        assert_eq!(report.tolerance.unwrap().spare_count, 0);
+    }
 }
 
 #[test]
@@ -118,7 +149,7 @@ fn start_with_faulty_links() -> (Cluster, FaultyValidator) {
 #[test]
 fn late_link_between_two_other_validators_lowers_the_spare_count() {
     let (cluster, faulty) = start_with_faulty_links();
-    *faulty.control.delayed_peer.lock().unwrap() = Some(2);
+    *faulty.control.delayed_peers.lock().unwrap() = Some(vec![2]);
     faulty.control.delay_ms.store(4 * DELTA_MS, Relaxed);
     cluster.wait_for_report("validator-0", "the late link", |report| {
         let finding = report.get_finding(Code::PeerLinkDown);

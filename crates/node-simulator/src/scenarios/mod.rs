@@ -4,6 +4,7 @@ mod epochs;
 mod lost_files;
 mod random;
 pub mod recovery;
+mod spare_count;
 mod stalls;
 mod store_recovery;
 mod upgrade;
@@ -59,6 +60,8 @@ pub enum Scenario {
     Recovery,
     /// The members recover from their stores, after up to two changes. With an odd seed, every disk is old; otherwise lost.
     StoreRecovery,
+    /// Links among four to six validators are late in bursts or flap, and no status may overstate how many more may fail.
+    SpareCount,
 }
 
 impl Scenario {
@@ -67,6 +70,7 @@ impl Scenario {
             let validator_count = match self {
                 Self::BoundaryLiars | Self::SmoothChanges | Self::StaleHolding => 5,
                 Self::StalledThread => 4,
+                Self::SpareCount => choose_value(&[4, 5, 5, 6]),
                 _ => VALIDATOR_COUNT,
             };
             let mut coalitions =
@@ -110,6 +114,7 @@ impl Scenario {
             Self::RestoredQuorum => epochs::restore_quorum(cluster),
             Self::Recovery => (0..2).try_for_each(|_| recovery::recover_network(cluster)),
             Self::StoreRecovery => store_recovery::recover_from_stores(cluster, seed % 2 == 1),
+            Self::SpareCount => spare_count::compare_spare_counts(cluster),
             Self::CorruptFraming => lost_files::corrupt_framing(cluster),
             Self::StalledThread => {
                 let index = seed as usize % stalls::EPOCH_THREADS.len();

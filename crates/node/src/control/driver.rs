@@ -30,7 +30,7 @@ use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, get_unix_time_ms};
 use vatrena_types::{CertifiedChange, FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
 
 use super::{
-    BlameReport, ControlContext, ControlReport, Phase, StartupWait, StorageFaults,
+    BlameReport, ControlContext, ControlReport, Phase, StartupWait, StorageFaults, TimingBounds,
     create_mesh_config,
     forwarder::Forwarder,
     links::Links,
@@ -301,8 +301,11 @@ impl Driver {
             is_store_blocked: (host.context.status.is_store_blocked).load(Ordering::Relaxed),
             is_log_incomplete: (host.context.status.is_log_incomplete).load(Ordering::Relaxed),
         };
+        let raised_bounds = TimingBounds::find_raised(&timing, &host.membership.genesis.parameters);
         if let Some(unlinked_indexes) = host.context.status.unlinked_indexes.try_lock() {
-            let message = storage_faults.encode_message(&unlinked_indexes);
+            let peer_count = host.links.mesh.get_peer_count();
+            let message =
+                storage_faults.encode_message(&unlinked_indexes, raised_bounds, peer_count);
             // One empty report ends the last one, which the peers would otherwise apply for seconds.
             let had_faults = std::mem::replace(&mut host.has_reported_faults, message.is_some());
             host.pending_fault_message = message.or_else(|| had_faults.then(|| vec![0]));
@@ -326,6 +329,7 @@ impl Driver {
             wal_sync: host.wal_sync.clone(),
             wal_wait_ms,
             storage_faults,
+            raised_bounds,
             bulk_egress_percent: self.bulk_shares.egress_percent,
             bulk_ingress_percent: self.bulk_shares.ingress_percent,
             links,

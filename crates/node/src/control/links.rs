@@ -8,7 +8,7 @@ use vatrena_network::{BindError, Frame, Mesh, MeshConfig, Priority, SendError};
 use vatrena_replica::control_plane::{ControlFrame, MessageCounts};
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
-use super::{ControlLinkReport, StorageFaults, own_stalls::OwnStalls};
+use super::{ControlLinkReport, TimingBounds, own_stalls::OwnStalls};
 use crate::TrafficReport;
 
 /// How long, beyond Δ, a peer's report of its faults applies. The peer repeats it four times a second.
@@ -120,7 +120,8 @@ impl Links {
     }
 
     pub fn record_faults(&mut self, peer: usize, payload: &[u8], now: Instant) {
-        let message = payload.iter().copied().take(1 + self.fault_reports.len());
+        let max_bytes = 1 + self.fault_reports.len() + TimingBounds::ENCODED_BYTES;
+        let message = payload.iter().copied().take(max_bytes);
         self.fault_reports[peer] = Some((message.collect(), now));
     }
 
@@ -166,13 +167,13 @@ impl Links {
             report.is_abstaining = status.abstaining_peers.contains(validator);
             report.clock_offset_ms = self.mesh.get_clock_offset_ms(peer);
             report.duplicate_connection_count = statistics.duplicate_count;
+            report.connection_count = statistics.connection_count;
             report.last_error = statistics.last_error;
             report.has_timed_out = statistics.has_timed_out;
             if let Some((ref message, received_at)) = self.fault_reports[peer]
                 && now < received_at + self.delta + FAULT_REPORT_LIFETIME
             {
-                report.storage_faults = StorageFaults::decode_flags(message);
-                report.unlinked_indexes = message.iter().copied().skip(1).collect();
+                report.apply_fault_message(message);
             }
             sent_bytes += statistics.sent_bytes;
             received_bytes += statistics.received_bytes;

@@ -27,7 +27,7 @@ use vatrena_types::{MAX_VALIDATORS, ValidatorIndex};
 pub(crate) use self::context::{ControlContext, ControlQueues};
 use self::driver::Driver;
 pub use self::report::{
-    BlameReport, ControlLinkReport, ControlReport, Phase, StartupWait, StorageFaults,
+    BlameReport, ControlLinkReport, ControlReport, Phase, StartupWait, StorageFaults, TimingBounds,
 };
 pub(crate) use self::wal_thread::open_wal;
 use crate::first_start::InactiveMemberMark;

@@ -1,8 +1,9 @@
 //! What the control thread publishes for operators.
 
+use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use vatrena_consensus::Event;
-use vatrena_types::{Height, ValidatorIndex};
+use vatrena_types::{Height, Parameters, ValidatorIndex};
 
 use crate::latency::LatencyStatistics;
 
@@ -55,6 +56,31 @@ pub(crate) fn is_wal_blocked(wait_ms: u64, delta_ms: u64, block_interval_ms: u64
     wait_ms > compute_progress_timeout_ms(delta_ms, block_interval_ms)
 }
 
+/// In a fault report: its indexes cover the last 10 s. Those of release 0.7.0 cover only the present.
+const BREACH_HISTORY_FLAG: u8 = 1 << 6;
+/// In a fault report: it ends with [`TimingBounds`].
+const RAISED_BOUNDS_FLAG: u8 = 1 << 7;
+
+/// The parameters that a validator's `node.toml` can raise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TimingBounds {
+    pub delta_ms: u64,
+    pub max_clock_skew_ms: u64,
+}
+
+impl TimingBounds {
+    pub(super) const ENCODED_BYTES: usize = 16;
+
+    /// Returns the bounds of `timing` if they differ from those of `parameters`.
+    pub(super) fn find_raised(timing: &Parameters, parameters: &Parameters) -> Option<Self> {
+        let [raised, original] = [timing, parameters].map(|values| Self {
+            delta_ms: values.delta_ms,
+            max_clock_skew_ms: values.max_clock_skew_ms,
+        });
+        (raised != original).then_some(raised)
+    }
+}
+
 /// The faults that a validator finds in itself. Its messages stay timely, so only it can tell its peers of them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageFaults {
@@ -82,18 +108,31 @@ impl StorageFaults {
         self.is_wal_blocked || self.is_log_incomplete || self.is_store_blocked
     }
 
-    /// Returns one byte of flags and then `unlinked_indexes`, or `None` if there is nothing to report.
-    pub(crate) fn encode_message(self, unlinked_indexes: &[u8]) -> Option<Vec<u8>> {
+    /// Returns a byte of flags, `unlinked_indexes` and `raised_bounds`, or `None` if there is nothing to report.
+    ///
+    /// Release 0.7.0 reads one index per peer, so the bounds follow padding up to `peer_count` indexes.
+    pub(crate) fn encode_message(
+        self,
+        unlinked_indexes: &[u8],
+        raised_bounds: Option<TimingBounds>,
+        peer_count: usize,
+    ) -> Option<Vec<u8>> {
         let flags = u8::from(self.is_wal_blocked)
             | u8::from(self.is_log_incomplete) << 1
             | u8::from(self.is_store_blocked) << 2
             | u8::from(self.is_lagging) << 3
             | u8::from(self.lacks_disk_space) << 4
             | u8::from(self.is_recovering) << 5;
-        (flags != 0 || !unlinked_indexes.is_empty()).then(|| [&[flags], unlinked_indexes].concat())
+        let mut message = [&[flags | BREACH_HISTORY_FLAG], unlinked_indexes].concat();
+        if let Some(bounds) = raised_bounds {
+            message[0] |= RAISED_BOUNDS_FLAG;
+            message.resize(1 + peer_count, u8::MAX);
+            message.put_u64_le(bounds.delta_ms);
+            message.put_u64_le(bounds.max_clock_skew_ms);
+        }
+        (message != [BREACH_HISTORY_FLAG]).then_some(message)
     }
 
-    /// Ignores the flags of later versions.
     pub(crate) fn decode_flags(payload: &[u8]) -> Self {
         let flags = payload.first().copied().unwrap_or(0);
         Self {
@@ -141,6 +180,38 @@ pub struct ControlLinkReport {
     /// The validators to which it reports a missing, late or silent connection, as indexes among the voters.
     #[serde(default)]
     pub unlinked_indexes: Vec<u8>,
+    /// Whether the validator's report of those covers the last 10 s, and not only the present.
+    #[serde(default)]
+    pub has_breach_history: bool,
+    /// Present if it reports other bounds than the network's.
+    #[serde(default)]
+    pub raised_bounds: Option<TimingBounds>,
+    /// The connections that were opened since this process started.
+    #[serde(default)]
+    pub connection_count: u64,
+}
+
+impl ControlLinkReport {
+    /// Copies the content of a `message` of [`StorageFaults::encode_message`].
+    pub(crate) fn apply_fault_message(&mut self, message: &[u8]) {
+        let (&flags, mut indexes) = message.split_first().unwrap_or((&0, &[]));
+        self.storage_faults = StorageFaults::decode_flags(message);
+        self.has_breach_history = flags & BREACH_HISTORY_FLAG != 0;
+        if flags & RAISED_BOUNDS_FLAG != 0
+            && let Some((padded, bounds)) =
+                indexes.split_last_chunk::<{ TimingBounds::ENCODED_BYTES }>()
+        {
+            let mut bounds = &bounds[..];
+            self.raised_bounds = Some(TimingBounds {
+                delta_ms: bounds.get_u64_le(),
+                max_clock_skew_ms: bounds.get_u64_le(),
+            });
+            indexes = padded;
+        }
+        self.unlinked_indexes = indexes.to_vec();
+        // The padding is the index of a validator only in the largest committee, where it then counts as a breach.
+        self.unlinked_indexes.dedup();
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +249,9 @@ pub struct ControlReport {
     pub wal_wait_ms: u64,
     #[serde(default)]
     pub storage_faults: StorageFaults,
+    /// Present if `node.toml` raises a bound of the network.
+    #[serde(default)]
+    pub raised_bounds: Option<TimingBounds>,
     /// The shares of `bulk_mbit_s` that the bulk plane may currently use.
     pub bulk_egress_percent: u64,
     pub bulk_ingress_percent: u64,

@@ -370,9 +370,8 @@ impl StatusCollector {
         status
             .lacks_disk_space
             .store(report.api.lacks_disk_space, Ordering::Relaxed);
-        let peer_indexes = report.iter_control_links().map(|(index, _)| index);
-        let unlinked_indexes = peer_indexes.filter(|&index| !report.is_linked(index));
-        *status.unlinked_indexes.lock() = unlinked_indexes.flat_map(u8::try_from).collect();
+        let breached_indexes = report.iter_own_breaches().flat_map(u8::try_from);
+        *status.unlinked_indexes.lock() = breached_indexes.collect();
         (status.is_store_blocked).store(report.find_blocked_sync().is_some(), Ordering::Relaxed);
         report
     }

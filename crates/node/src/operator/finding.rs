@@ -91,6 +91,7 @@ declare_enumeration! {
         ValidatorStorage,
         ValidatorLag,
         ValidatorDisksFull,
+        TimingMismatch,
         DeltaBreach,
         DeltaMargin,
         ClockOffset,
@@ -130,11 +131,13 @@ declare_enumeration! {
         Timely,
         /// In the start-up with which every validator begins an epoch.
         Starting,
-        /// This node cannot tell: it is a follower, or is about to reconnect. If nearly all peers are
-        /// late, it applies to them and to this node. It also applies to both ends of a broken or late link between peers,
-        /// and to a peer whose bulk connection is silent.
+        /// This node cannot tell: it is a follower, a connection is about to open, or the bulk connection is silent.
         #[default]
         Unknown,
+        /// It is selected to explain links that were recently missing, late or silent.
+        LinkFault,
+        /// Its Δ or its clock skew differs from that of most validators.
+        Misconfigured,
         /// By its own report, it is behind in storing, executing or indexing the finalized blocks.
         Lagging,
         /// Connected on the control port only.

@@ -144,7 +144,7 @@ fn list_tolerance_metrics(tolerance: &Tolerance) -> Vec<Metric<'_>> {
     vec![
         ("tolerated_faults", "Faulty validators that the network tolerates", Value::from_integer(tolerance.tolerated_count as u64)),
         ("validators_down", "Validators that are not connected", Value::from_integer(tolerance.down_count as u64)),
-        ("validators_untimely", "Validators that are late, stall, do not vote, or have a wrong clock or a storage fault", Value::from_integer(tolerance.untimely_count as u64)),
+        ("validators_untimely", "Validators that are faulty without being down or proven Byzantine", Value::from_integer(tolerance.untimely_count as u64)),
         ("validators_byzantine", "Validators with stored evidence of equivocation", Value::from_integer(tolerance.byzantine_count as u64)),
         ("validators_unknown", "Validators that may be faulty or timely", Value::from_integer(tolerance.unknown_count as u64)),
         ("spare_faults", "How many more validators may fail, even if the unknown ones are faulty", Value::from_integer(tolerance.spare_count as u64)),

@@ -8,6 +8,7 @@ mod collector;
 mod control_probe;
 mod diagnosis;
 mod disk_reader;
+mod fault_set;
 mod finding;
 mod id_forecast;
 mod log_recovery;

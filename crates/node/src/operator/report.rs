@@ -6,8 +6,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use vatrena_api::ApiReport;
 use vatrena_consensus::IDLE_BLOCK_INTERVAL;
 use vatrena_runtime::QueueStatistics;
-use vatrena_types::{Digest, Height, PublicKey, ValidatorIndex};
+use vatrena_types::{Digest, Height, PublicKey, ValidatorIndex, ValidatorSet};
 
+use super::fault_set::BreachGraph;
 use super::finding::{Finding, FindingCode, MemberState, Party, Verdict};
 use crate::control::report::compute_progress_timeout_ms;
 use crate::{
@@ -20,8 +21,6 @@ use crate::{
 pub const STATUS_VERSION: u32 = 2;
 /// How far back a field or a finding about recent events looks.
 pub const RECENT_SECONDS: u64 = 10;
-/// A link is late if most messages of the present second and of this many earlier ones have missed Δ.
-const LATE_LINK_SECONDS: u64 = 1;
 
 /// One node's own view of the network. Nothing in it is proven.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -179,35 +178,70 @@ impl StatusReport {
         links.filter(|(index, _)| !self.is_own_index(*index))
     }
 
-    /// Returns whether this validator has both connections to the other one at `index`, and neither is
-    /// silent or usually late.
-    pub fn is_linked(&self, index: usize) -> bool {
-        let link = self
-            .control
-            .as_ref()
-            .and_then(|control| control.links.get(index));
-        let now_s = self.unix_time_ms / 1_000;
-        link.is_some_and(|link| {
-            let member = &self.members[index];
-            let seconds = now_s.saturating_sub(LATE_LINK_SECONDS)..=now_s;
-            let delays = link.sender_delay.summarize_seconds(seconds);
-            link.is_connected
-                && link.silence_ms <= 2 * self.delta_ms
-                && 2 * delays.breach_count <= delays.count
-                && member.is_bulk_connected
-                && !member.is_bulk_silent
+    /// Returns whether both connections to the other validator at `index` are open, and the bulk connection is not silent.
+    pub(super) fn is_linked(&self, index: usize) -> bool {
+        let member = &self.members[index];
+        let link = self.control.as_ref().map(|control| &control.links[index]);
+        link.is_some_and(|link| link.is_connected)
+            && member.is_bulk_connected
+            && !member.is_bulk_silent
+    }
+
+    /// Returns whether the control connection to the other validator at `index` is open and not silent.
+    pub(super) fn is_heard(&self, index: usize) -> bool {
+        (self.control.as_ref().map(|control| &control.links[index]))
+            .is_some_and(|link| link.is_connected && link.silence_ms <= 2 * self.delta_ms)
+    }
+
+    /// Returns whether the link to the other validator at `index` was missing, silent or late in the last
+    /// [`RECENT_SECONDS`]. A stall of this node breaches all its links.
+    pub(super) fn has_recent_breach(&self, index: usize) -> bool {
+        let member = &self.members[index];
+        !self.is_linked(index)
+            || !self.is_heard(index)
+            || member.has_recent_outage
+            || member.compute_worst_delay_us(self.delta_ms) > Some(1_000 * self.delta_ms)
+            || self.own_stall_ms > 0
+    }
+
+    /// Returns the indexes of the peers for which [`Self::has_recent_breach`] holds.
+    pub(super) fn iter_own_breaches(&self) -> impl Iterator<Item = usize> {
+        (self.iter_control_links().map(|(index, _)| index))
+            .filter(|&index| self.has_recent_breach(index))
+    }
+
+    /// Returns each breach that a peer reports, as its index and that of the other end.
+    pub(super) fn iter_peer_breaches(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.iter_control_links().flat_map(|(index, link)| {
+            (link.unlinked_indexes.iter()).map(move |&other| (index, other.into()))
         })
     }
 
-    /// Returns the validators to which the one at `index` reports a faulty link, if this node is linked to
-    /// both ends or is one of them. Otherwise it has seen the fault itself.
-    pub fn iter_unlinked_indexes(&self, index: usize) -> impl Iterator<Item = usize> {
-        let link = (self.control.as_ref()).filter(|_| self.is_linked(index));
-        let others = link
-            .into_iter()
-            .flat_map(move |control| &control.links[index].unlinked_indexes);
-        (others.map(|&other| usize::from(other)))
-            .filter(|&other| self.is_linked(other) || self.is_own_index(other))
+    /// Returns whether the validator at `index` may have measured breaches that have not arrived here.
+    /// A peer sends no report while it has none, but a closed connection is one for both ends.
+    pub(crate) fn is_peer_report_missing(&self, index: usize) -> bool {
+        let has_report = (self.control.as_ref())
+            .is_some_and(|control| !control.links[index].unlinked_indexes.is_empty());
+        !self.is_own_index(index)
+            && (!self.is_heard(index) || (self.members[index].has_recent_outage && !has_report))
+    }
+
+    pub(crate) fn build_breach_graph(&self) -> BreachGraph {
+        let own_breaches = (self.own_index.into_iter())
+            .flat_map(|own| self.iter_own_breaches().map(move |peer| (own.into(), peer)));
+        let breaches = own_breaches.chain(self.iter_peer_breaches());
+        BreachGraph::new(self.members.len(), self.own_index, breaches)
+    }
+
+    /// Returns the indexes of the entries of `members` for which `predicate` holds.
+    pub(crate) fn select_validators(
+        &self,
+        predicate: impl Fn(usize, &MemberReport) -> bool,
+    ) -> ValidatorSet {
+        ValidatorIndex::enumerate(&self.members)
+            .filter(|&(validator, member)| predicate(validator.into(), member))
+            .map(|(validator, _)| validator)
+            .collect()
     }
 
     pub fn get_leader_name(&self) -> Option<&str> {
@@ -226,10 +260,19 @@ impl StatusReport {
 
     /// Returns whether a peer may still be connecting. A change closes the connections of the validators that it affects.
     pub fn is_reconnecting(&self) -> bool {
-        let timeout_ms = (8 * self.delta_ms).max(2_000);
+        let timeout_ms = self.get_reconnection_timeout_ms();
         let boundary_age_ms = (self.control.as_ref()).and_then(|control| control.boundary_age_ms);
         (self.is_entering_epoch && self.epoch_age_ms <= timeout_ms)
             || boundary_age_ms.is_some_and(|age_ms| age_ms <= timeout_ms)
+    }
+
+    fn get_reconnection_timeout_ms(&self) -> u64 {
+        (8 * self.delta_ms).max(2_000)
+    }
+
+    /// Returns whether the reports of the peers may describe the start of this process or of an epoch.
+    pub(super) fn is_epoch_starting(&self) -> bool {
+        self.epoch_age_ms <= self.get_reconnection_timeout_ms() || self.is_reconnecting()
     }
 
     /// Returns whether a change has left this node without a source of blocks.
@@ -301,10 +344,10 @@ impl StatusReport {
         }
     }
 
-    /// Returns the indexes of the validators that are neither faulty nor unknown, and have disk space for payments.
+    /// Returns the indexes of the validators that are timely, and have disk space for payments.
     pub fn iter_accepting_indexes(&self) -> impl Iterator<Item = usize> {
         (0..self.members.len()).filter(|&index| {
-            self.members[index].state < MemberState::Unknown && !self.lacks_disk_space(index)
+            self.members[index].state == MemberState::Timely && !self.lacks_disk_space(index)
         })
     }
 
@@ -454,9 +497,9 @@ pub struct MemberReport {
     pub last_error: Option<String>,
     /// How long the oldest batch of its lane here has waited to be ordered.
     pub ordering_wait_ms: u64,
-    /// How long it has reported a faulty link to a validator that this node reaches.
+    /// Whether a connection to it that had been open was recently closed, or its bulk connection silent.
     #[serde(default)]
-    pub link_outage_ms: u64,
+    pub has_recent_outage: bool,
     pub is_bulk_connected: bool,
     /// Whether the bulk connection is open, but has delivered nothing for longer than its delay explains.
     #[serde(default)]
@@ -467,6 +510,14 @@ pub struct MemberReport {
     /// Batches of the lane that are finalized and that this node does not hold yet.
     pub lane_lag: u64,
     pub lane_fork_count: u64,
+}
+
+impl MemberReport {
+    /// A gap consists of up to Δ between two heartbeats, and of their delay.
+    pub(super) fn compute_worst_delay_us(&self, delta_ms: u64) -> Option<u64> {
+        let gap_delay_ms = self.recent_gap_ms.checked_sub(delta_ms);
+        (self.recent_delay_us).max(gap_delay_ms.map(|delay_ms| 1_000 * delay_ms))
+    }
 }
 
 /// Reads a state of a later version as [`MemberState::Unknown`].

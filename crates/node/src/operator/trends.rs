@@ -1,7 +1,7 @@
 //! The values that need more than one observation. All of them use the monotonic clock.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -79,7 +79,37 @@ struct MemberTrends {
     unordered_batches: Backlog<u64>,
     duplicate_connections: RecentCount,
     invalid_messages: RecentCount,
-    link_outage: Unchanged,
+    /// The number of control connections at the last sample in which the peer was linked.
+    connection_count: Option<u64>,
+    last_outage_at: Option<Instant>,
+    /// When the peer last listed each validator in a report that covers only the present.
+    listed_at: BTreeMap<u8, Instant>,
+}
+
+impl MemberTrends {
+    /// Extends the faults of the links of the peer at `index` to the last [`RECENT_SECONDS`].
+    fn track_links(&mut self, report: &mut StatusReport, index: usize, now: Instant) {
+        let (is_linked, is_epoch_starting) = (report.is_linked(index), report.is_epoch_starting());
+        let link = &mut report.control.as_mut().expect("a validator").links[index];
+        // A connection can close and open again between two samples.
+        let has_outage = (self.connection_count)
+            .is_some_and(|count| !is_linked || count != link.connection_count);
+        // A change closes the connections of the validators that it affects.
+        if has_outage && !is_epoch_starting {
+            self.last_outage_at = Some(now);
+        }
+        if is_linked {
+            self.connection_count = Some(link.connection_count);
+        }
+        let is_recent = |time: Instant| now < time + RECENT_WINDOW;
+        report.members[index].has_recent_outage = self.last_outage_at.is_some_and(is_recent);
+
+        if !link.has_breach_history && !is_epoch_starting {
+            (self.listed_at).extend(link.unlinked_indexes.drain(..).map(|other| (other, now)));
+        }
+        self.listed_at.retain(|_, time| is_recent(*time));
+        link.unlinked_indexes.extend(self.listed_at.keys());
+    }
 }
 
 #[derive(Default)]
@@ -154,15 +184,8 @@ impl Trends {
         let day_count = self.ids.estimate_days(&report.index, is_catching_up, now);
         report.days_until_ids_fill_disk = day_count.filter(|_| report.id_window_days.is_none());
         self.count_events(report, now);
-        let outages = Vec::from_iter(report.iter_control_links().map(|(index, _)| {
-            let has_outage = report.iter_unlinked_indexes(index).next().is_some();
-            (index, u64::from(has_outage))
-        }));
-        for (index, outage_flag) in outages {
-            let duration_ms = self.members[index]
-                .link_outage
-                .measure_duration_ms(outage_flag, elapsed);
-            report.members[index].link_outage_ms = outage_flag * duration_ms;
+        for index in Vec::from_iter(report.iter_control_links().map(|(index, _)| index)) {
+            self.members[index].track_links(report, index, now);
         }
     }
 

@@ -4,6 +4,7 @@
 //! The verdict on payments rests only on how long they wait (`payments`). The other modules look for
 //! causes, and name a party only for what this node's own faults cannot explain.
 
+mod links;
 mod local;
 mod membership;
 mod network;
@@ -15,9 +16,6 @@ use super::{
     finding::{Finding, FindingCode, Party, Verdict},
     report::{MemberReport, StatusReport},
 };
-
-/// If this share of the connected peers is affected at once, the cause is taken to be this node.
-const COMMON_CAUSE_PERCENT: usize = 75;
 
 pub(super) fn diagnose_status(report: &mut StatusReport) {
     let mut diagnosis = Diagnosis { report };
@@ -87,10 +85,6 @@ impl Diagnosis<'_> {
         parties.sort_by_key(|(magnitude, _)| std::cmp::Reverse(*magnitude));
         parties.into_iter().map(|(_, party)| party).collect()
     }
-}
-
-fn is_common_cause(affected_count: usize, peer_count: usize) -> bool {
-    affected_count > 1 && 100 * affected_count >= COMMON_CAUSE_PERCENT * peer_count
 }
 
 /// Formats a duration with the precision that its size calls for.

@@ -2,7 +2,7 @@
 
 use vatrena_network::BulkShares;
 
-use super::{Diagnosis, format_milliseconds, is_common_cause};
+use super::{Diagnosis, format_milliseconds};
 use crate::operator::{
     finding::{Finding, FindingCode as Code, Party, Verdict},
     report::RECENT_SECONDS,
@@ -12,6 +12,8 @@ use crate::operator::{
 const SLOW_BULK_ROUND_TRIP_DELTAS: u64 = 10;
 /// A validator that restarts quickly can be refused once or twice.
 const MIN_DUPLICATE_COUNT: u64 = 3;
+/// If the bulk links to this share of the connected peers are affected, the advice points to this node.
+const COMMON_CAUSE_PERCENT: usize = 75;
 const MIN_CHURN_COUNT: u64 = 3;
 
 impl Diagnosis<'_> {
@@ -112,7 +114,7 @@ impl Diagnosis<'_> {
                 None => member.is_bulk_connected,
             })
             .count();
-        if is_common_cause(peers.len(), connected_count) {
+        if peers.len() > 1 && 100 * peers.len() >= COMMON_CAUSE_PERCENT * connected_count {
             finding.message +=
                 " Nearly all peers are affected, so the cause is probably at this node.";
             finding.action = "Check this host's link and firewall, and its bulk_listen and bulk_mbit_s, before you contact these members.".to_owned();

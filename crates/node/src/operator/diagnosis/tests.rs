@@ -1,11 +1,16 @@
 //! Attribution at sizes and in combinations that `crates/cli/tests/monitoring` cannot afford.
 
+use std::time::{Duration, Instant};
+
 use vatrena_types::{Height, ValidatorIndex};
 
 use super::*;
 use crate::{
-    control::{ControlLinkReport, ControlReport, Phase, StorageFaults, report::is_wal_blocked},
-    operator::{EvidenceReport, MemberState},
+    control::{
+        ControlLinkReport, ControlReport, Phase, StorageFaults, TimingBounds,
+        report::is_wal_blocked,
+    },
+    operator::{EvidenceReport, MemberState, trends::Trends},
     planned_stop::check_planned_stop,
 };
 
@@ -29,6 +34,7 @@ pub(in crate::operator) fn create_report(validator_count: usize) -> StatusReport
         max_clock_skew_ms: 1_000,
         quorum: validator_count / 2 + 1,
         has_finalized: true,
+        epoch_age_ms: 60_000,
         control: Some(ControlReport {
             phase: Phase::Voting,
             bulk_egress_percent: 85,
@@ -46,6 +52,10 @@ fn disconnect_peer(report: &mut StatusReport, index: usize) {
         silence_ms: 9_000,
         ..ControlLinkReport::default()
     };
+}
+
+fn report_breaches(report: &mut StatusReport, index: usize, peers: impl IntoIterator<Item = u8>) {
+    report.control.as_mut().unwrap().links[index].unlinked_indexes = Vec::from_iter(peers);
 }
 
 fn list_findings(report: &mut StatusReport) -> Vec<String> {
@@ -95,24 +105,17 @@ fn tolerance_of_64_validators_is_reported_from_half_and_counts_each_once() {
 }
 
 #[test]
-fn slowest_of_32_validators_is_first_or_alone() {
-    for (late_count, expected_start) in [
-        (23, "delta_breach bank-17 bank-23 bank-22"),
-        (31, "delta_breach bank-17"),
-    ] {
-        let mut report = create_report(32);
-        for index in 1..=late_count {
-            report.members[index].recent_delay_us = Some(100_000 + 1_000 * index as u64);
-        }
-        report.members[17].recent_delay_us = Some(614_000);
-        let findings = list_findings(&mut report);
-        let last = findings.last().unwrap();
-        assert!(last.starts_with(expected_start), "{findings:?}");
-        assert_eq!(
-            last == expected_start,
-            findings.contains(&"own_delta_breach".to_owned())
-        );
+fn late_validators_are_listed_slowest_first() {
+    let mut report = create_report(32);
+    for index in 1..=12 {
+        report.members[index].recent_delay_us = Some(100_000 + 1_000 * index as u64);
     }
+    (13..32).for_each(|index| report_breaches(&mut report, index, 1..=12));
+    report.members[7].recent_delay_us = Some(614_000);
+    let findings = list_findings(&mut report);
+    assert_eq!(findings.len(), 2, "{findings:?}");
+    assert!(findings[1].starts_with("delta_breach bank-7 bank-12 bank-11"));
+    assert_eq!(report.tolerance.unwrap().spare_count, 3);
 }
 
 #[test]
@@ -172,38 +175,126 @@ fn own_lane_that_is_stuck_while_others_advance_is_a_local_fault() {
 }
 
 #[test]
-fn lateness_of_all_peers_is_a_risk_and_leaves_none_timely() {
-    let mut report = create_report(7);
-    (1..7).for_each(|index| report.members[index].recent_delay_us = Some(90_000));
-    assert_eq!(
-        list_findings(&mut report),
-        ["tolerance_low", "own_delta_breach"]
-    );
-    assert_eq!(report.verdict, Verdict::AtRisk);
-    assert!((report.members.iter()).all(|member| member.state == MemberState::Unknown));
-    let summary = report.tolerance.unwrap().summary;
-    assert_eq!(summary, "0 to 7 faulty, 3 tolerated: possibly exceeded");
+fn lateness_of_all_peers_is_charged_to_this_node_unless_they_report_it_too() {
+    for (is_reported, expected, summary) in [
+        (
+            false,
+            &["own_delta_breach"][..],
+            "1 faulty, 2 tolerated: 1 more may fail",
+        ),
+        (
+            true,
+            &["delta_breach bank-1 bank-2 bank-3 bank-4"],
+            "4 faulty, 2 tolerated: exceeded",
+        ),
+    ] {
+        let mut report = create_report(5);
+        for index in 1..5 {
+            report.members[index].recent_delay_us = Some(90_000);
+            report_breaches(&mut report, index, (1..5).filter(|_| is_reported));
+        }
+        assert_eq!(list_findings(&mut report)[1..], *expected);
+        assert_eq!(report.tolerance.unwrap().summary, summary);
+    }
 }
 
 #[test]
-fn stalls_are_charged_to_the_peers_unless_none_stayed_timely() {
-    for (stalling_count, own_state, summary) in [
-        (19, MemberState::Timely, "19 faulty, 11 tolerated: exceeded"),
-        (22, MemberState::Timely, "22 faulty, 11 tolerated: exceeded"),
-        (
-            23,
-            MemberState::Unknown,
-            "0 to 24 faulty, 11 tolerated: possibly exceeded",
-        ),
-    ] {
+fn peers_whose_reports_may_be_missing_count_as_faulty() {
+    let faults: [fn(&mut StatusReport, usize); 2] = [
+        |report, index| {
+            report.control.as_mut().unwrap().links[index].silence_ms = 700;
+            report.members[index].recent_gap_ms = 700;
+        },
+        |report, index| report.members[index].has_recent_outage = true,
+    ];
+    for (add_fault, peer_count) in faults
+        .into_iter()
+        .flat_map(|fault| [(fault, 19), (fault, 22)])
+    {
         let mut report = create_report(24);
-        for member in &mut report.members[1..=stalling_count] {
-            (member.recent_gap_ms, member.recent_delay_us) = (700, Some(720_000));
-        }
+        (1..=peer_count).for_each(|index| add_fault(&mut report, index));
         diagnose_status(&mut report);
-        assert_eq!(report.members[0].state, own_state);
-        assert_eq!(report.tolerance.unwrap().summary, summary);
+        assert_eq!(report.members[0].state, MemberState::Timely);
+        let expected = format!("{peer_count} faulty, 11 tolerated: exceeded");
+        assert_eq!(report.tolerance.unwrap().summary, expected);
     }
+}
+
+#[test]
+fn silence_of_all_peers_leaves_no_spare_validator_and_accuses_none() {
+    let mut report = create_report(24);
+    for index in 1..24 {
+        report.control.as_mut().unwrap().links[index].silence_ms = 700;
+        report.members[index].recent_gap_ms = 700;
+    }
+    assert_eq!(list_findings(&mut report), ["tolerance_low"]);
+    let summary = report.tolerance.unwrap().summary;
+    assert_eq!(summary, "0 to 23 faulty, 11 tolerated: possibly exceeded");
+}
+
+#[test]
+fn stalled_validator_reports_a_breach_of_every_link() {
+    let mut report = create_report(4);
+    assert_eq!(report.iter_own_breaches().count(), 0);
+    report.own_stall_ms = 300;
+    assert_eq!(Vec::from_iter(report.iter_own_breaches()), [1, 2, 3]);
+}
+
+#[test]
+fn either_end_of_the_only_faulty_link_may_stop_and_no_other_validator() {
+    for (reporter, peer, may_stop) in [(1, 0, true), (1, 2, false)] {
+        let mut report = create_report(4);
+        report_breaches(&mut report, reporter, [peer]);
+        diagnose_status(&mut report);
+        assert_eq!(report.tolerance.as_ref().unwrap().spare_count, 0);
+        assert_eq!(check_planned_stop(&report).is_ok(), may_stop);
+    }
+}
+
+#[test]
+fn brief_faults_of_links_count_for_ten_seconds() {
+    let faults: [fn(&mut StatusReport); 3] = [
+        |report| report.members[1].is_bulk_connected = false,
+        |report| report.control.as_mut().unwrap().links[1].connection_count += 1,
+        // The report of a validator of release 0.7.0.
+        |report| report.control.as_mut().unwrap().links[1].apply_fault_message(&[0, 2]),
+    ];
+    for (index, add_fault) in faults.into_iter().enumerate() {
+        let (mut trends, origin) = (Trends::default(), Instant::now());
+        let spare_counts = Vec::from_iter((0..14).map(|second| {
+            let mut report = create_report(4);
+            if second == 1 {
+                add_fault(&mut report);
+            }
+            trends.apply_trends(&mut report, origin + Duration::from_secs(second));
+            diagnose_status(&mut report);
+            report.tolerance.unwrap().spare_count
+        }));
+        assert_eq!(
+            spare_counts[..11],
+            [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
+            "fault {index}"
+        );
+        assert_eq!(spare_counts[13], 1, "fault {index}");
+    }
+}
+
+#[test]
+fn raised_bounds_follow_the_indexes_that_release_0_7_0_reads() {
+    let bounds = Some(TimingBounds {
+        delta_ms: 258,
+        max_clock_skew_ms: 1,
+    });
+    let message = (StorageFaults::default().encode_message(&[2], bounds, 4)).unwrap();
+    assert_eq!(message[..7], [0xc0, 2, 0xff, 0xff, 0xff, 2, 1]);
+    let mut report = create_report(4);
+    let link = &mut report.control.as_mut().unwrap().links[2];
+    link.apply_fault_message(&message);
+    assert_eq!(link.raised_bounds, bounds);
+    assert_eq!(
+        list_findings(&mut report),
+        ["tolerance_low", "timing_mismatch bank-2"]
+    );
 }
 
 proptest::proptest! {
@@ -284,7 +375,10 @@ fn manual_has_a_row_for_every_finding() {
 fn blocked_syncs_count_as_faults_without_a_fork_warning() {
     for (payload, has_fork_warning) in [([1], false), ([4], false), ([2], true), ([6], true)] {
         let faults = StorageFaults::decode_flags(&payload);
-        assert_eq!(faults.encode_message(&[]), Some(payload.to_vec()));
+        assert_eq!(
+            faults.encode_message(&[], None, 4),
+            Some(vec![payload[0] | 64])
+        );
         let mut report = create_report(4);
         let control = report.control.as_mut().unwrap();
         control.storage_faults = faults;
@@ -453,12 +547,11 @@ fn ids_that_fill_the_disk_are_reported_only_without_a_window() {
     for (id_window_days, added_count, is_reported) in
         [(None, 20, true), (None, 10, false), (Some(5), 20, false)]
     {
-        let (mut report, mut trends) =
-            (create_report(4), crate::operator::trends::Trends::default());
+        let (mut report, mut trends) = (create_report(4), Trends::default());
         (report.id_window_days, report.index.free_bytes) = (id_window_days, 23 * 1_000);
         for id_count in [0, added_count] {
             report.index.id_count = id_count;
-            trends.apply_trends(&mut report, std::time::Instant::now());
+            trends.apply_trends(&mut report, Instant::now());
         }
         assert_eq!(list_findings(&mut report) == ["ids_fill_disk"], is_reported);
     }
@@ -477,7 +570,7 @@ fn spare_count_leaves_a_quorum_with_disk_space() {
             lacks_disk_space: true,
             ..StorageFaults::default()
         };
-        let message = faults.encode_message(&[]).unwrap();
+        let message = faults.encode_message(&[], None, 4).unwrap();
         for link in &mut report.control.as_mut().unwrap().links[1..=full_count] {
             link.storage_faults = StorageFaults::decode_flags(&message);
         }
@@ -510,7 +603,7 @@ fn validator_that_cannot_vote_or_certify_now_is_not_spare() {
             ..own_report.get_faults(0)
         };
         let message = faults
-            .encode_message(&[])
+            .encode_message(&[], None, 4)
             .expect("the validator reports a fault");
         peer_report.control.as_mut().unwrap().links[1].storage_faults =
             StorageFaults::decode_flags(&message);
@@ -528,10 +621,9 @@ fn validator_that_cannot_vote_or_certify_now_is_not_spare() {
 
 #[test]
 fn stop_is_refused_beside_a_silent_bulk_link_or_a_link_that_a_peer_has_just_reported() {
-    let faults: [fn(&mut StatusReport); 3] = [
+    let faults: [fn(&mut StatusReport); 2] = [
         |report| report.members[1].is_bulk_silent = true,
         |report| report.control.as_mut().unwrap().links[1].unlinked_indexes = vec![2],
-        |report| report.control.as_mut().unwrap().links[1].unlinked_indexes = vec![0],
     ];
     for (index, add_fault) in faults.into_iter().enumerate() {
         let mut report = create_report(4);
@@ -545,7 +637,7 @@ fn stop_is_refused_beside_a_silent_bulk_link_or_a_link_that_a_peer_has_just_repo
 fn control_link_that_delivers_nothing_is_reported_before_it_is_closed() {
     let mut report = create_report(4);
     report.control.as_mut().unwrap().links[1].silence_ms = 2 * report.delta_ms + 1;
-    assert_eq!([1, 2].map(|index| report.is_linked(index)), [false, true]);
+    assert_eq!(Vec::from_iter(report.iter_own_breaches()), [1]);
 }
 
 #[test]

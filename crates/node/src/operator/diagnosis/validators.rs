@@ -1,21 +1,17 @@
-//! Which validators count toward f.
+//! The validators that count toward f whatever their links do.
 
-use super::{Diagnosis, format_milliseconds, is_common_cause};
+use super::{Diagnosis, format_milliseconds};
 use crate::{
-    control::{ControlLinkReport, Phase, StorageFaults},
+    control::{ControlLinkReport, Phase, StorageFaults, TimingBounds},
     operator::{
         finding::{Finding, FindingCode as Code, MemberState, Party, Verdict},
-        report::{MemberReport, RECENT_SECONDS},
+        report::RECENT_SECONDS,
     },
 };
 
-/// The share of Δ above which a delay is reported, although it is no breach.
-const MARGIN_PERCENT: u64 = 75;
-/// Even if the cause is common, a peer is named if it is this many times slower than the median peer.
-const OUTLIER_MULTIPLE: u64 = 2;
 const START_ACTION: &str =
     "Ask these members to start their validators, or to check their control ports.";
-const STALL_CAUSES: &str =
+pub(super) const STALL_CAUSES: &str =
     "a paused process or virtual machine, swapping, CPU starvation, or a failed host or link";
 const CLOCK_ACTION: &str = "Check time synchronization, for example with `chronyc tracking`";
 /// A node whose clock is further ahead of the majority's, beyond `max_clock_skew_ms`, counts as not serving.
@@ -23,15 +19,19 @@ const MAX_SERVING_CLOCK_LEAD_MS: u64 = 4_000;
 
 impl Diagnosis<'_> {
     pub(super) fn check_validators(&mut self) {
-        if self.report.control.is_some() {
+        let is_validator = self.report.control.is_some();
+        if is_validator {
             self.check_presence();
             self.check_storage();
-            self.check_data_path();
-            self.check_delays();
+            self.check_lags();
+            self.check_timing_bounds();
         }
         self.check_own_stall();
         self.check_clocks();
         self.check_evidence();
+        if is_validator {
+            self.check_links();
+        }
     }
 
     fn get_link(&self, index: usize) -> &ControlLinkReport {
@@ -39,7 +39,7 @@ impl Diagnosis<'_> {
     }
 
     /// Worsens the state of each validator in `parties`.
-    fn raise_states(&mut self, parties: &[Party], state: MemberState) {
+    pub(super) fn raise_states(&mut self, parties: &[Party], state: MemberState) {
         for member in &mut self.report.members {
             if parties.iter().any(|party| party.name == member.name) {
                 member.state = member.state.max(state);
@@ -147,15 +147,10 @@ impl Diagnosis<'_> {
         self.add_about(parties, finding);
     }
 
-    /// A validator that votes in time is still no part of a quorum that stores and settles payments, unless
-    /// it has a bulk link and is current. The finding `bulk_absent` describes the links.
-    fn check_data_path(&mut self) {
+    /// A validator that votes in time is still no part of a quorum that settles payments, unless it is current.
+    fn check_lags(&mut self) {
         if !self.report.can_certify_results() {
             self.raise_own_state(MemberState::Lagging);
-        }
-        self.raise_states(&self.select_silent_bulk_links(), MemberState::Unknown);
-        if !self.report.is_entering_epoch {
-            self.raise_states(&self.select_without_bulk_link(), MemberState::BulkDown);
         }
         let lagging = self.select_peers(|index, _| {
             let link = self.get_link(index);
@@ -168,25 +163,47 @@ impl Diagnosis<'_> {
             "Stop no other validator until they have caught up. If this lasts, ask these members to check their links and bulk_mbit_s.",
         );
         self.add_about(lagging, finding);
+    }
 
-        let timeout_ms = self.report.get_progress_timeout_ms();
-        let unlinked = self.select_peers(|index, member| {
-            let others = self.report.iter_unlinked_indexes(index);
-            let names = Vec::from_iter(others.map(|other| &*self.report.members[other].name));
-            (member.link_outage_ms > timeout_ms).then(|| {
-                (
-                    names.len() as u64,
-                    format!("no timely connection to {}", names.join(", ")),
-                )
-            })
+    /// `min_delta_ms` and `min_clock_skew_ms` must be equal on all validators. The most common values count as right.
+    fn check_timing_bounds(&mut self) {
+        let report = &*self.report;
+        let list_bounds = |index: usize| match report.is_own_index(index) {
+            true => report.control.as_ref().map(|control| control.raised_bounds),
+            false => (self.get_link(index).is_live).then(|| self.get_link(index).raised_bounds),
+        };
+        let all_bounds = Vec::from_iter((0..report.members.len()).filter_map(list_bounds));
+        let count_equal = |bounds| all_bounds.iter().filter(|&&other| other == bounds).count();
+        let common_bounds = (all_bounds.iter().copied())
+            .max_by_key(|&bounds| (count_equal(bounds), bounds))
+            .flatten();
+        let describe_bounds = |bounds: Option<TimingBounds>| match bounds {
+            Some(TimingBounds {
+                delta_ms,
+                max_clock_skew_ms,
+            }) => {
+                format!("Δ = {delta_ms} ms and a clock skew of {max_clock_skew_ms} ms")
+            }
+            None => "the parameters of the network".to_owned(),
+        };
+        let parties = self.select_members(|index, _| {
+            let bounds = list_bounds(index).filter(|&bounds| bounds != common_bounds)?;
+            Some((0, format!("it uses {}", describe_bounds(bounds))))
         });
-        self.raise_states(&unlinked, MemberState::Unknown);
+        // A change of the parameters reaches the validators at different times.
+        if self.report.is_epoch_starting() {
+            return self.raise_states(&parties, MemberState::Unknown);
+        }
+        self.raise_states(&parties, MemberState::Misconfigured);
         let finding = Finding::new_degraded(
-            Code::PeerLinkDown,
-            "These validators report a missing, late or silent connection to others that this node reaches.",
-            "Stop no other validator until this has ended. Ask these members to check their addresses, firewalls and links.",
+            Code::TimingMismatch,
+            format!(
+                "These validators have other timing bounds than most, which use {}.",
+                describe_bounds(common_bounds)
+            ),
+            "Give `min_delta_ms` and `min_clock_skew_ms` the same values in node.toml of every validator, or delete them, and restart the edited nodes.",
         );
-        self.add_about(unlinked, finding);
+        self.add_about(parties, finding);
     }
 
     pub(super) fn select_silent_bulk_links(&self) -> Vec<Party> {
@@ -204,7 +221,7 @@ impl Diagnosis<'_> {
     }
 
     /// Describes the validators that are down, and for which `has_timed_out` has the given value.
-    fn select_absent(&self, has_timed_out: bool) -> Vec<Party> {
+    pub(super) fn select_absent(&self, has_timed_out: bool) -> Vec<Party> {
         self.select_peers(|index, member| {
             let link = self.get_link(index);
             (member.state == MemberState::Down && link.has_timed_out == has_timed_out).then(|| {
@@ -254,124 +271,6 @@ impl Diagnosis<'_> {
             &action,
         );
         self.add_about([stopped, timed_out].concat(), finding);
-    }
-
-    fn check_delays(&mut self) {
-        let delta_ms = self.report.delta_ms;
-        let is_reconnecting = self.report.is_reconnecting();
-        for member in &mut self.report.members {
-            // No heartbeat is due from a peer that is between two epochs.
-            if is_reconnecting && member.state == MemberState::Unknown {
-                member.recent_gap_ms = 0;
-            }
-            // A gap consists of up to Δ between two heartbeats, and of their delay.
-            let gap_delay_us =
-                (member.recent_gap_ms.checked_sub(delta_ms)).map(|excess_ms| 1_000 * excess_ms);
-            member.worst_delay_us = member.recent_delay_us.max(gap_delay_us);
-        }
-        let get_worst_ms =
-            |member: &MemberReport| member.worst_delay_us.unwrap_or(0).div_ceil(1_000);
-        // A pause also delays the messages that it interrupts, so a delay does not rule one out.
-        let is_stalling = |member: &MemberReport| member.recent_gap_ms > 2 * delta_ms;
-        let connected = (self.report.iter_control_links())
-            .filter(|(_, link)| link.is_connected)
-            .map(|(index, _)| &self.report.members[index]);
-        // A fault of this node's link that silences one peer makes all of them late. So while one
-        // peer stays timely, the silence of another is not this node's fault.
-        let has_timely_peer = connected
-            .clone()
-            .any(|member| get_worst_ms(member) <= delta_ms);
-        let is_ambiguous = |member: &MemberReport| {
-            get_worst_ms(member) > delta_ms && !(has_timely_peer && is_stalling(member))
-        };
-        let ambiguous_count = connected
-            .clone()
-            .filter(|member| is_ambiguous(member))
-            .count();
-        let mut worst_values_ms: Vec<_> = connected.map(get_worst_ms).collect();
-        worst_values_ms.sort_unstable();
-        let mut excused_ms = 0;
-        if is_common_cause(ambiguous_count, worst_values_ms.len()) {
-            let median_ms = worst_values_ms[(worst_values_ms.len() - 1) / 2];
-            excused_ms = OUTLIER_MULTIPLE * median_ms;
-            // One node cannot tell its own slow link from a slow network, in which safety is lost.
-            let own_index = self.report.own_index.map(usize::from);
-            for (index, member) in self.report.members.iter_mut().enumerate() {
-                if member.state == MemberState::Timely
-                    && (is_ambiguous(member) || own_index == Some(index))
-                {
-                    member.state = MemberState::Unknown;
-                }
-            }
-            // Without a timely peer, nothing distinguishes the late ones.
-            let parties = self.select_peers(|index, member| {
-                let delay_ms = get_worst_ms(member);
-                (has_timely_peer && self.get_link(index).is_connected && is_ambiguous(member))
-                    .then(|| (delay_ms, format_milliseconds(delay_ms)))
-            });
-            let finding = Finding::new(
-                Code::OwnDeltaBreach,
-                Verdict::AtRisk,
-                format!(
-                    "Messages of {ambiguous_count} of {} connected peers exceeded Δ = {delta_ms} ms in the last \
-                     {RECENT_SECONDS} s (median {}). Either this node or the whole network is slow.",
-                    worst_values_ms.len(),
-                    format_milliseconds(median_ms),
-                ),
-                "Check this host's link and CPU. If other members see the same, more validators are late than the protocol tolerates; lower the load.",
-            );
-            self.add_finding(Finding { parties, ..finding });
-        }
-        let is_accountable = |member: &MemberReport| {
-            member.state != MemberState::Down
-                && (!is_ambiguous(member) || get_worst_ms(member) > excused_ms)
-        };
-
-        let mut stalling = self.select_absent(true);
-        stalling.extend(self.select_peers(|_, member| {
-            let detail = format!("silent for {}", format_milliseconds(member.recent_gap_ms));
-            (is_accountable(member) && is_stalling(member))
-                .then_some((member.recent_gap_ms, detail))
-        }));
-        let select_delays = |range_ms: std::ops::RangeInclusive<u64>| {
-            self.select_peers(|_, member| {
-                let delay_ms = get_worst_ms(member);
-                (is_accountable(member) && !is_stalling(member) && range_ms.contains(&delay_ms))
-                    .then(|| (delay_ms, format_milliseconds(delay_ms)))
-            })
-        };
-        let late = select_delays(delta_ms + 1..=u64::MAX);
-        let marginal = select_delays(delta_ms * MARGIN_PERCENT / 100 + 1..=delta_ms);
-        self.raise_states(&stalling, MemberState::Stalling);
-        self.raise_states(&late, MemberState::Late);
-        for (parties, code, message, action) in [
-            (
-                stalling,
-                Code::ValidatorStall,
-                format!(
-                    "These validators fell silent in the last {RECENT_SECONDS} s, although a heartbeat is due every Δ = {delta_ms} ms."
-                ),
-                format!("Ask them to check for {STALL_CAUSES}.").as_str(),
-            ),
-            (
-                late,
-                Code::DeltaBreach,
-                format!(
-                    "Messages of these validators exceeded Δ = {delta_ms} ms in the last {RECENT_SECONDS} s."
-                ),
-                "Ask them to check their link, their CPU and their bulk_mbit_s.",
-            ),
-            (
-                marginal,
-                Code::DeltaMargin,
-                format!(
-                    "Messages of these validators took over {MARGIN_PERCENT}% of Δ = {delta_ms} ms in the last {RECENT_SECONDS} s."
-                ),
-                "Find the cause before Δ is breached: at these members, or on this host if most are listed.",
-            ),
-        ] {
-            self.add_about(parties, Finding::new_degraded(code, message, action));
-        }
     }
 
     fn check_own_stall(&mut self) {

@@ -19,6 +19,8 @@ const STATE_STYLES = {
   starting: "",
   unknown: "",
   suspended: "",
+  link_fault: "warning",
+  misconfigured: "warning",
   lagging: "warning",
   bulk_down: "critical",
   abstaining: "warning",
