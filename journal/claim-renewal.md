@@ -44,6 +44,30 @@ Outcomes now depend only on whether a claim exists.
 **Cost.** Each answer to a resending of a later day has a second receipt; the time was not measured. A Byzantine validator, or a client under `anonymous_access`, can
 [renew the ids](bugs/bug-other-bank-renews-id-with-expired-bytes.md) of a payment until its date leaves the window. A sender that reuses such an id within 2W days then gets `AM05`, which moves no money.
 
+## Resendings that are only looked up
+
+Release 0.7.0 renewed ids only as a side effect of sending the payment itself. A tester found a row that `pay-file` looked up instead, because it had been deferred.
+It was reported as settled on day 3, and paid again on day 4. A search for every lookup inside a sending found six more such paths:
+
+- a row that has become invalid, or whose key is on another machine;
+- a payment that is dated before the horizon, in the commands, the gateway and both libraries;
+- the binding and the markers of a batch with such a date;
+- a deferred single payment;
+- a return or a recall whose original can no longer be selected;
+- a UUID that protocol version 2 refuses in another encoding.
+
+| Option | Verdict |
+|---|---|
+| Report no final status from a lookup on a later day | Safe, but every such rerun would end as unknown |
+| Let a lookup with the payer's key renew the ids | A read would change the ledger, which needs a new rule of execution |
+| **Send a `Void` with the ids before reporting** | Chosen. `Payment::plan_renewal` decides, and `Sender::renew_ids` sends it. Without a key, the first option applies |
+
+The `Void` has the payment's own date while that is accepted, so that a lookup still resolves it to the first outcome. Otherwise it has today's date, and
+a lookup shows the ids as withheld once the earlier receipts have left the window. The rule also replaced the special case of `send_with_deadline`.
+A payment that is withheld because of its date renews nothing, since its ids may be unused or another payment's.
+
+Stored bytes that a replaced key has signed remain the one final status without a renewal: a client cannot tell that refusal from a difference of clocks at midnight.
+
 ## The start of a window
 
 Before a window exists, no resending is recorded. So in version 3, a change that adopts a window or ends version 1 renews every claim in force. The index

@@ -356,3 +356,29 @@ def test_a_rejection_before_the_horizon_does_not_hide_a_later_payment(
         intercept_next_answer(monkeypatch, lambda answer: answer.CopyFrom(old_answer))
         with pytest.raises(WithheldError):
             send_payment(client, tmp_path, _OVERDRAFT_AMOUNT, details, first_date)
+
+
+def test_a_resending_before_the_horizon_renews_its_ids(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, uuid.uuid4())
+    genesis_path = tmp_path / "genesis.toml"
+    advance_to_day = create_clock(binary, tmp_path, monkeypatch)
+    with (
+        run_devnet(binary, tmp_path, 1, ("--id-retention-days=1",)),
+        Client(genesis_path) as client,
+    ):
+        signed = send_payment(client, tmp_path, "1", details, first_date).receipt.transaction
+    advance_to_day(1)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
+        assert send_payment(client, tmp_path, "1", details, first_date).is_settled
+    advance_to_day(2)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
+        with pytest.raises(WithheldError, match="cannot renew"):
+            client.submit_until_final(signed)
+        assert send_payment(client, tmp_path, "1", details, first_date).is_settled
+    advance_to_day(3)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
+        with contextlib.suppress(WithheldError):
+            send_payment(client, tmp_path, "1", details, first_date + timedelta(days=3))
+        assert client.get_balance("bob") == 1_000_001

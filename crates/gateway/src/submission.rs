@@ -308,12 +308,20 @@ impl Submission<'_> {
         fields: &FollowUpFields,
     ) -> Result<Option<PlannedRow>, HttpError> {
         let claim = self.agent.get_own_claim(message_type, fields);
-        Ok(match self.look_up_claim(claim).await? {
-            Finding::Found(payment) => {
-                (self.agent).recognize_resending(message_type, (inquiry, fields), &payment.receipt)
-            }
-            _ => None,
-        })
+        let Finding::Found(StoredPayment { receipt, .. }) = self.look_up_claim(claim).await? else {
+            return Ok(None);
+        };
+        let row = (self.agent).recognize_resending(message_type, (inquiry, fields), &receipt);
+        if let Some(row) = &row {
+            let signer = self.snapshot.get_void_signer()?;
+            let signer = (signer, self.snapshot.get_key(signer)?);
+            (self
+                .gateway
+                .sender
+                .renew_ids(&row.payment, Some(&receipt), signer))
+            .await?;
+        }
+        Ok(row)
     }
 
     async fn send_inquiry(

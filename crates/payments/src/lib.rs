@@ -13,6 +13,7 @@ pub mod legacy;
 mod marker;
 mod payment;
 mod plan;
+mod renewal;
 mod row;
 mod status;
 

@@ -66,6 +66,34 @@ impl Sender {
         if is_read_only {
             return Ok(());
         }
+        self.claim_markers(binding, plan, reader, date).await
+    }
+
+    /// Renews the binding and the markers of a batch whose rows are all dated before the horizon. The rows derive
+    /// their ids from the binding, so it must last as long as they do.
+    pub(crate) async fn renew_binding(
+        &self,
+        binding: &Binding<'_>,
+        plan: &Plan,
+        reader: &AccountReader<'_, impl KeySource>,
+    ) -> Result<()> {
+        let date = Some(self.compute_first_date());
+        for (member, signer) in plan.list_member_signers() {
+            if let Some(signer) = signer {
+                let payment = binding.create_payment(member, date)?;
+                (self.claim_name(&payment, (signer, &reader.keys[&signer]))).await?;
+            }
+        }
+        self.claim_markers(binding, plan, reader, date).await
+    }
+
+    async fn claim_markers(
+        &self,
+        binding: &Binding<'_>,
+        plan: &Plan,
+        reader: &AccountReader<'_, impl KeySource>,
+        date: Option<Day>,
+    ) -> Result<()> {
         let markers = binding.list_markers(plan);
         let (mut claims, mut record_claims) = (Vec::new(), Vec::new());
         for (member, signer) in plan.list_member_signers() {

@@ -7,7 +7,7 @@ use jiff::tz::TimeZone;
 use tokio::time::{sleep, timeout};
 use vatrena_payment_file::{Refusal, check_is_due, compute_last_due_date};
 use vatrena_payments::{Decision, Payment};
-use vatrena_types::{Day, MessageSigner};
+use vatrena_types::{AccountId, Day, MessageSigner};
 
 use crate::{SendError, Sender};
 
@@ -50,16 +50,17 @@ impl Sender {
     pub(crate) async fn look_up_deferred_payment(
         &self,
         payment: &Payment,
-        key: &impl MessageSigner,
+        signer: (AccountId, &impl MessageSigner),
         deferral: Refusal,
     ) -> Result<Decision, SendError> {
-        let decision = match self.look_up_payment(payment, Some(key)).await {
+        let decision = match self.look_up_payment(payment, Some(signer.1)).await {
             Err(SendError::Read(error)) if error.is_outside_scope() => None,
             result => result?,
         };
-        decision
+        let decision = decision
             .filter(|decision| !decision.is_predicted && decision.status.is_own_outcome())
-            .ok_or(SendError::Deferred(deferral))
+            .ok_or(SendError::Deferred(deferral))?;
+        self.confirm_lookup(payment, decision, signer).await
     }
 
     /// Waits for a block whose horizon is after `date`, and raises the high-water mark to it. Until then the ledger

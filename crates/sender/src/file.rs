@@ -11,12 +11,13 @@ use vatrena_client::Settled;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::{PaymentFile, Problems, ReasonCode};
 use vatrena_payments::{
-    Accounts, Binding, FileOptions, NamedRows, Payment, Plan, PlannedRow, RowsMarker, Transfer,
-    legacy,
+    Accounts, Binding, FileOptions, NamedRows, Payment, Plan, PlannedRow, RowStatus, RowsMarker,
+    Transfer, legacy,
 };
 use vatrena_types::{AccountId, Claim};
 
 use crate::accounts::AccountReader;
+use crate::row_lookups::LookupPurpose;
 use crate::sender::MAX_READS_IN_FLIGHT;
 use crate::window::SubmissionWindow;
 use crate::{KeySource, SendError, Sender};
@@ -95,10 +96,8 @@ impl Sender {
                 .await?;
         }
         // A client with the key may have paid a row that this one cannot sign.
-        self.look_up_rows(&mut plan, &reader.keys, is_dry_run, |row| {
-            is_dry_run || !row.is_sendable()
-        })
-        .await?;
+        let is_selected = |row: &PlannedRow| is_dry_run || !row.is_sendable();
+        (self.decide_unsent_rows(&mut plan, &mut reader, is_dry_run, is_selected)).await?;
         plan.check_deferred_rows().map_err(SendError::Deferred)?;
         match &directory {
             Some(directory) => plan.assign_settling_agents(genesis, directory),
@@ -116,15 +115,17 @@ impl Sender {
     }
 
     /// Looks up the deferred rows of `plan`, and applies [`Plan::check_deferred_rows`]. The credential must be able to
-    /// read the rows' member.
+    /// read the rows' member. The rows stay undecided until [`Self::send_row`].
     pub async fn check_deferred_rows(&self, plan: &mut Plan) -> Result<(), SendError> {
         Box::pin(self.defer_reserved_instruction_ids(plan, &HashMap::default())).await?;
         if plan.rows.iter().any(PlannedRow::is_deferred) {
             self.client.get_head_height().await?;
-            Box::pin(self.look_up_rows(plan, &HashMap::default(), false, PlannedRow::is_deferred))
-                .await?;
+            let (keys, purpose) = (HashMap::default(), &LookupPurpose::Check);
+            Box::pin(self.look_up_rows(plan, &keys, purpose, PlannedRow::is_deferred)).await?;
         }
-        plan.check_deferrals(|_| true).map_err(SendError::Deferred)
+        let result = plan.check_deferrals(|_| true);
+        (plan.rows.iter_mut()).for_each(|row| row.status = RowStatus::NotSent);
+        result.map_err(SendError::Deferred)
     }
 
     /// Defers each row whose ids are unused, although an earlier release has sent its `InstrId` with its payee and amount.
@@ -217,13 +218,15 @@ impl Sender {
             let is_read_only =
                 is_dry_run || plan.has_invalid_rows() || !self.has_current_rows(plan);
             self.bind_file(binding, plan, reader, is_read_only).await?;
+            if !is_dry_run && binding.has_bound_rows() && !self.has_current_rows(plan) {
+                self.renew_binding(binding, plan, reader).await?;
+            }
             binding.identify_rows(plan)?;
         }
         self.look_up_used_sequences(plan, reader, binding.as_ref())
             .await?;
         let is_invalid = |row: &PlannedRow| !row.refusals.is_empty() && row.payment.has_ids();
-        self.look_up_rows(plan, &reader.keys, is_dry_run, is_invalid)
-            .await?;
+        (self.decide_unsent_rows(plan, reader, is_dry_run, is_invalid)).await?;
         plan.check_csv_rows(binding.as_ref().is_some_and(Binding::has_bound_rows))?;
         if let Some(binding) = binding
             .as_mut()
@@ -320,51 +323,5 @@ impl Sender {
         let key_proof = cancellation.sign_payment(self.create_attempt(0), key)?;
         let claim = Claim::Sequence { payer, sequence };
         Ok(self.look_up_claim(claim, None, Some(&key_proof)).await?)
-    }
-
-    /// Looks up the status of each undecided row that `is_selected`. A row that the credential cannot read stays undecided.
-    async fn look_up_rows(
-        &self,
-        plan: &mut Plan,
-        keys: &HashMap<AccountId, SigningKey>,
-        is_dry_run: bool,
-        is_selected: impl Fn(&PlannedRow) -> bool,
-    ) -> Result<(), SendError> {
-        let rows = Vec::from_iter(
-            plan.rows
-                .iter_mut()
-                .filter(|row| row.is_undecided() && is_selected(row) && row.has_claims())
-                .map(Ok),
-        );
-        stream::iter(rows)
-            .try_for_each_concurrent(MAX_READS_IN_FLIGHT, |row| {
-                self.look_up_row(row, keys, is_dry_run)
-            })
-            .await
-    }
-
-    async fn look_up_row(
-        &self,
-        row: &mut PlannedRow,
-        keys: &HashMap<AccountId, SigningKey>,
-        is_dry_run: bool,
-    ) -> Result<(), SendError> {
-        match self
-            .look_up_recent_payment(
-                &row.payment,
-                row.signer.and_then(|signer| keys.get(&signer)),
-            )
-            .await
-        {
-            // A prediction holds only once the row is sent.
-            Ok(Some(decision))
-                if decision.is_predicted
-                    && !(is_dry_run && row.signer.is_some() && !row.is_deferred()) => {}
-            Ok(Some(decision)) => row.record_decision(&decision, self.get_genesis()),
-            Ok(None) => {}
-            Err(SendError::Read(error)) if error.is_outside_scope() => {}
-            Err(error) => return Err(error),
-        }
-        Ok(())
     }
 }

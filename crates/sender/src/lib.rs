@@ -23,6 +23,8 @@ mod encryption;
 mod file;
 mod instant;
 pub mod output_file;
+mod renewal;
+mod row_lookups;
 mod rows;
 mod sender;
 mod window;

@@ -9,7 +9,7 @@ use vatrena_types::{AccountId, MessageSigner, ReasonCode};
 use crate::{PreparedFile, SendError, Sender};
 
 /// Well below the ledger's limit on an account's sequence ranges, since each payment in flight may leave a gap.
-const MAX_PAYMENTS_IN_FLIGHT: usize = 8_192;
+pub(crate) const MAX_PAYMENTS_IN_FLIGHT: usize = 8_192;
 const MAX_PAYLOAD_BYTES_IN_FLIGHT: usize = 4 << 20;
 
 impl Sender {
@@ -86,7 +86,8 @@ impl Sender {
     ) -> Result<Decision, SendError> {
         let decision = match row.find_deferral().cloned() {
             Some(deferral) => {
-                Box::pin(self.look_up_deferred_payment(&row.payment, key, deferral)).await?
+                Box::pin(self.look_up_deferred_payment(&row.payment, (signer, key), deferral))
+                    .await?
             }
             None => {
                 self.send_or_void(&row.payment, row.get_void_reason(), (signer, key))
@@ -121,6 +122,7 @@ impl Sender {
         (signer, key): (AccountId, &impl MessageSigner),
     ) -> Result<Decision, SendError> {
         let sign_void = |attempt| payment.sign_void(signer, (reason, ""), attempt, key);
-        Box::pin(self.send_transaction(payment, key, std::future::ready(Ok(sign_void)))).await
+        Box::pin(self.send_transaction(payment, (signer, key), std::future::ready(Ok(sign_void))))
+            .await
     }
 }

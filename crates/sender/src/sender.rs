@@ -71,6 +71,8 @@ pub enum SendError {
         "the deadline has passed, but another attempt may be valid, and its cancellation is not confirmed: {0}"
     )]
     Uncancelled(Box<Self>),
+    #[error("the payment has an outcome, but the renewal of its ids is not confirmed: {0}")]
+    Unrenewed(Box<Self>),
 }
 
 impl From<TransactionError> for SendError {
@@ -208,7 +210,8 @@ impl Sender {
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
         if let Some(deferral) = self.find_refusal(payment).await? {
-            return Box::pin(self.look_up_deferred_payment(payment, key, deferral)).await;
+            let signer = (get_payer(payment)?, key);
+            return Box::pin(self.look_up_deferred_payment(payment, signer, deferral)).await;
         }
         self.check_recorded(payment)?;
         self.encrypt_and_send(payment, key).await
@@ -227,15 +230,16 @@ impl Sender {
         payment: &Payment,
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
+        let signer = (get_payer(payment)?, key);
         if self.is_before_horizon(payment) {
-            return self.look_up_past_payment(payment, key).await;
+            return self.look_up_past_payment(payment, signer).await;
         }
         // A key can be rotated during the wait for the window.
         let create_signer = async {
             let encrypted = self.encrypt_payment(payment).await?;
             Ok(move |attempt| encrypted.sign_payment(attempt, key))
         };
-        self.send_transaction(payment, key, create_signer).await
+        self.send_transaction(payment, signer, create_signer).await
     }
 
     /// Ends `payment`, which has ids, unless it has executed. Returns its status in either case.
@@ -245,7 +249,7 @@ impl Sender {
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
         let sign_void = |attempt| sign_cancellation(payment, attempt, key);
-        self.send_transaction(payment, key, ready(Ok(sign_void)))
+        self.send_transaction(payment, (get_payer(payment)?, key), ready(Ok(sign_void)))
             .await
     }
 
@@ -256,11 +260,12 @@ impl Sender {
         key: &impl MessageSigner,
         deadline_ms: u64,
     ) -> Result<Decision, SendError> {
+        let signer = (get_payer(payment)?, key);
         let deferral = self.find_refusal(payment).await?;
         if let Some(deferral) = deferral {
             // A cancellation moves nothing, and must also end an attempt from an earlier zone.
             if self.client.get_ledger_time_ms() < deadline_ms {
-                return Box::pin(self.look_up_deferred_payment(payment, key, deferral)).await;
+                return Box::pin(self.look_up_deferred_payment(payment, signer, deferral)).await;
             }
         } else if !self.is_before_horizon(payment) {
             self.check_recorded(payment)?;
@@ -268,11 +273,11 @@ impl Sender {
             let transaction = encrypted.sign_payment(self.create_attempt(deadline_ms), key)?;
             let mut submission = self.client.submit(transaction.clone());
             match submission.wait_for_final_outcome().await.cloned() {
-                // A transaction that has expired renews no id, and a cancellation has the same status.
-                Ok(settled) if self.needs_renewal(&settled, &transaction) => {
-                    return self.cancel_payment(payment, key).await;
-                }
                 Ok(mut settled) => {
+                    // Under protocol version 2, a transaction that has expired renews no id.
+                    if settled.is_other_transaction {
+                        (self.renew_ids(payment, Some(&settled.receipt), signer)).await?;
+                    }
                     self.wait_for_resolutions(payment, &mut settled, None)
                         .await?;
                     return self.decide_payment(payment, &settled, Some(&transaction));
@@ -287,7 +292,7 @@ impl Sender {
                 // The expiry ends only this signed copy, and other clients may have signed others.
                 Err(SubmitError::NoEffect { .. } | SubmitError::Unknown { .. })
                     if self.client.get_ledger_time_ms() >= deadline_ms => {}
-                Err(error) => return self.resolve_failure(payment, key, error.into()).await,
+                Err(error) => return self.resolve_failure(payment, signer, error.into()).await,
             }
         }
         self.cancel_payment(payment, key)
@@ -295,21 +300,12 @@ impl Sender {
             .map_err(|error| SendError::Uncancelled(error.into()))
     }
 
-    /// Returns whether `settled` is of an attempt before `submitted`, whose claims would last longer if made today.
-    fn needs_renewal(&self, settled: &Settled, submitted: &Transaction) -> bool {
-        let (transaction, header) = (&settled.receipt.transaction, &settled.receipt.proof.header);
-        self.get_genesis().get_rules().id_window_days.is_some()
-            && transaction.get_id() != submitted.get_id()
-            && transaction.compute_claim_date(header.timestamp_ms)
-                < transaction.compute_claim_date(self.client.get_ledger_time_ms())
-    }
-
     /// Returns `error`, unless validators have refused `payment` because protocol version 2 would pay its UUID
     /// again. Then the holder can only prove a settlement, since a validator may still order the payment.
     async fn resolve_failure(
         &self,
         payment: &Payment,
-        key: &impl MessageSigner,
+        signer: (AccountId, &impl MessageSigner),
         error: SendError,
     ) -> Result<Decision, SendError> {
         let rules = self.get_genesis().get_rules();
@@ -321,11 +317,12 @@ impl Sender {
         let lookup = async {
             self.client.get_head_height().await?;
             let claims = payment.iter_claims().chain(claims).collect();
-            self.look_up_claims(payment, claims, Some(key)).await
+            self.look_up_claims(payment, claims, Some(signer.1)).await
         };
         match Box::pin(lookup).await {
             Ok(Some(decision)) if decision.status == Status::Settled && !decision.is_predicted => {
-                Ok(decision)
+                let result = self.confirm_lookup(payment, decision, signer).await;
+                result.or(Err(SendError::UsedUuid))
             }
             Ok(Some(_)) => Err(SendError::UsedUuid),
             Ok(None) | Err(_) => Err(error),
@@ -423,7 +420,7 @@ impl Sender {
     pub(crate) async fn send_transaction(
         &self,
         payment: &Payment,
-        key: &impl MessageSigner,
+        signer: (AccountId, &impl MessageSigner),
         create_signer: impl Future<Output = Result<impl SignAttempt, SendError>>,
     ) -> Result<Decision, SendError> {
         if !self.is_before_horizon(payment) {
@@ -448,29 +445,32 @@ impl Sender {
                 }
                 // The day has ended, or the client has learned of a change.
                 Err(error) if error.may_be_sent() && self.is_before_horizon(payment) => {
-                    let result = Box::pin(self.look_up_past_payment(payment, key)).await;
+                    let result = Box::pin(self.look_up_past_payment(payment, signer)).await;
                     return result.map_err(|error| SendError::Unconfirmed(error.into()));
                 }
                 Err(_) if self.is_before_horizon(payment) => {}
-                Err(error) => return Box::pin(self.resolve_failure(payment, key, error)).await,
+                Err(error) => return Box::pin(self.resolve_failure(payment, signer, error)).await,
             }
         }
-        self.look_up_past_payment(payment, key).await
+        self.look_up_past_payment(payment, signer).await
     }
 
     async fn look_up_past_payment(
         &self,
         payment: &Payment,
-        key: &impl MessageSigner,
+        signer: (AccountId, &impl MessageSigner),
     ) -> Result<Decision, SendError> {
         if let Some(date) = payment.details.business_date {
             Box::pin(self.confirm_horizon(date)).await?;
         }
-        let decision = match self.look_up_recent_payment(payment, Some(key)).await {
+        let decision = match self.look_up_recent_payment(payment, Some(signer.1)).await {
             Err(SendError::Read(error)) if error.is_outside_scope() => None,
             result => result?,
         };
-        Ok(decision.unwrap_or_else(create_unreadable_decision))
+        match decision {
+            Some(decision) => self.confirm_lookup(payment, decision, signer).await,
+            None => Ok(create_unreadable_decision()),
+        }
     }
 
     pub(crate) fn submit_transaction(
@@ -576,10 +576,19 @@ fn sign_cancellation(
     attempt: Attempt,
     key: &impl MessageSigner,
 ) -> Result<Transaction, TransactionError> {
+    payment.sign_void(
+        get_payer(payment)?,
+        (ReasonCode::CANCELLED, ""),
+        attempt,
+        key,
+    )
+}
+
+fn get_payer(payment: &Payment) -> Result<AccountId, TransactionError> {
     let transfer = payment.transfer.ok_or(TransactionError::Inconsistent(
         "the payment has no transfer",
     ))?;
-    payment.sign_void(transfer.payer, (ReasonCode::CANCELLED, ""), attempt, key)
+    Ok(transfer.payer)
 }
 
 fn create_unreadable_decision() -> Decision {
@@ -594,7 +603,7 @@ mod tests {
     use tokio::task::unconstrained;
     use vatrena_client::{ClientGroup, ClientOptions};
     use vatrena_types::PaymentDetails;
-    use vatrena_types::testing::{TestNetwork, derive_key};
+    use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 
     use super::*;
     use crate::window::WindowPermit;
@@ -635,7 +644,11 @@ mod tests {
             let (key, fail_signature) = (derive_key("alice"), |_| {
                 Err(TransactionError::InvalidSignature)
             });
-            let sending = sender.send_transaction(&payment, &key, ready(Ok(fail_signature)));
+            let sending = sender.send_transaction(
+                &payment,
+                (parse_account("alice"), &key),
+                ready(Ok(fail_signature)),
+            );
             assert_eq!(
                 unconstrained(sending).now_or_never().is_some(),
                 is_signed,

@@ -149,6 +149,7 @@ class SettlementCalls(SigningCalls):
             return _unwrap_result(self._settle_group([transaction])[0])
         expiry = ExpiredError(f"the transaction for {claims[0]} expired without effect")
         result = self._compute_status(transaction, answer or expiry)
+        result = self._confirm_result(transaction, result, None)
         self._wait_for_revocations([result])
         return _unwrap_result(result)
 
@@ -277,7 +278,10 @@ class SettlementCalls(SigningCalls):
             # The cause may be the date of the log.
             with contextlib.suppress(VatrenaError):
                 self._refresh_genesis()
-        results = list(map(self._compute_status, payments or transactions, answers))
+        results = [
+            self._confirm_result(payment, self._compute_status(payment, answer), key)
+            for payment, answer in zip(payments or transactions, answers, strict=True)
+        ]
         self._wait_for_revocations(results)
         return results
 
@@ -418,12 +422,40 @@ class SettlementCalls(SigningCalls):
             ]
         except OutsideScopeError:
             answers = []
+        in_force = [item for item in answers if item and is_in_force(self._pool, item.own)]
         receipts = [
             resolve_reservation(self._pool, receipt)
-            for found in (recognize_answer(self._pool, payment, item) for item in answers if item)
+            for found in (recognize_answer(self._pool, payment, item) for item in in_force)
             for receipt in (found.own, *found.holders)
         ]
         return compute_past_status(payment, receipts, horizon, self.genesis)
+
+    def _confirm_result(
+        self, payment: Transaction, result: Settlement | VatrenaError, key: SigningKey | None
+    ) -> Settlement | VatrenaError:
+        """Return `result` once the ids of `payment` last a whole id window from today.
+
+        A payment that is dated before the horizon was only looked up, so it has renewed no id.
+        """
+        horizon = self._pool.compute_id_horizon()
+        if (
+            not isinstance(result, Settlement)
+            or self.genesis.id_window_days is None
+            or (payment.business_date or date.max) >= horizon
+        ):
+            return result
+        if key is None:
+            return WithheldError(
+                f"business date {payment.business_date} is before {horizon}, so these bytes cannot "
+                "renew their ids; `send_payment` does, and `find_payment` shows the outcome"
+            )
+        day = max(convert_to_day(self._pool.get_log_time_ms()), horizon)
+        (answer,) = submit_group(self._pool, [self._sign_cancellation(key, payment, day)])
+        if isinstance(answer, Answer):
+            return result
+        return OutcomeUnknownError(
+            f"the payment has an outcome, but the renewal of its ids is not confirmed: {answer}"
+        )
 
     def _wait_for_revocations(self, results: Iterable[Settlement | VatrenaError]) -> None:
         """Wait until every correct node refuses the credentials that `results` have ended."""

@@ -103,9 +103,11 @@ class SigningCalls(ReadCalls):
             raise error
         return transaction
 
-    def _sign_cancellation(self, key: SigningKey, transaction: Transaction) -> Transaction:
-        validity_ms = self._compute_default_validity_s() * 1000
-        return sign_cancellation(key, transaction, int(self._pool.get_log_time_ms() + validity_ms))
+    def _sign_cancellation(
+        self, key: SigningKey, transaction: Transaction, business_date: date | None = None
+    ) -> Transaction:
+        expires_at_ms = self._pool.get_log_time_ms() + self._compute_default_validity_s() * 1000
+        return sign_cancellation(key, transaction, int(expires_at_ms), business_date)
 
     def _parse_amount(self, amount: Decimal | str, currency: str) -> int:
         if all(entry.code != currency for entry in self.genesis.currencies):
@@ -173,8 +175,13 @@ class SigningCalls(ReadCalls):
         return timeout_s + _EXPIRY_MARGIN_S
 
 
-def sign_cancellation(key: SigningKey, transaction: Transaction, expires_at_ms: int) -> Transaction:
-    """Sign a transaction that has the claims of `transaction`, and moves nothing."""
+def sign_cancellation(
+    key: SigningKey, transaction: Transaction, expires_at_ms: int, business_date: date | None = None
+) -> Transaction:
+    """Sign a transaction that has the claims of `transaction`, and moves nothing.
+
+    `business_date` replaces that of `transaction`.
+    """
     body = replace(transaction.body, key=key.public_key, expires_at_ms=expires_at_ms)
     if (own := transaction.details) and transaction.has_payment_id():
         ids = PaymentDetails(
@@ -185,7 +192,8 @@ def sign_cancellation(key: SigningKey, transaction: Transaction, expires_at_ms: 
             namespace=own.namespace,
         )
         body = replace(body, sequence=0, operation=Void())
-        return Transaction.sign_body(body, b"", key, ids, transaction.business_date)
+        day = business_date or transaction.business_date
+        return Transaction.sign_body(body, b"", key, ids, day)
     currency = body.operation.currency if isinstance(body.operation, Pay) else _NO_CURRENCY
     body = replace(body, operation=Pay(body.payer, currency, 0))
     return Transaction.sign_body(body, CANCELLATION_REMITTANCE, key)

@@ -7,6 +7,7 @@ mod hub;
 mod large_payloads;
 mod lookups;
 mod readiness;
+mod renewals;
 mod resendings;
 mod round_trips;
 

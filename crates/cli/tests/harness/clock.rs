@@ -58,10 +58,15 @@ impl Devnet {
 
     /// Restarts the network `day_count` days later.
     pub fn advance_days(&mut self, day_count: u16) {
+        self.advance_days_with_options(day_count, "");
+    }
+
+    /// Like [`Self::advance_days`], with further `options` of `vatrena devnet`.
+    pub fn advance_days_with_options(&mut self, day_count: u16, options: &str) {
         self.process.stop_with(Signal::TERM);
         let offset_s = read_offset_s(self.get_directory()).unwrap() + i64::from(day_count) * DAY_S;
         self.write_file(OFFSET_FILE, offset_s.to_string());
-        self.restart_network();
+        self.restart_with_options(options);
     }
 
     pub fn get_today(&self) -> Day {

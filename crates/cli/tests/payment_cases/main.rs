@@ -7,6 +7,7 @@ mod harness;
 mod identity;
 mod messages;
 mod other_members;
+mod renewals;
 mod reports;
 mod statuses;
 mod titles;
