@@ -28,7 +28,8 @@ pub struct ClientConfig {
     pub timeout_s: u64,
     /// The name of the validator that is asked first.
     pub preferred_validator: Option<AccountId>,
-    /// The IANA name of the zone in which dates start and end. The default is the system's zone.
+    /// The IANA name of the zone of dates and local times. Without it, dates are in the system's zone, and an
+    /// `AccptncDtTm` needs an offset.
     pub time_zone: Option<String>,
     /// Holds what the client remembers between commands. The default is the directory of this file.
     pub state_directory: Option<PathBuf>,
@@ -211,6 +212,11 @@ impl ClientConfig {
     pub fn write_file(&self, path: &Path) -> Result<()> {
         write_file(path, toml::to_string(self)?.as_bytes())
     }
+}
+
+/// Returns the IANA name of the system's zone, if it has one.
+pub fn find_system_zone_name() -> Option<String> {
+    TimeZone::try_system().ok()?.iana_name().map(str::to_owned)
 }
 
 /// Returns the key directory of the default configuration in `directory`.

@@ -19,7 +19,9 @@ use vatrena_node::setup::PortBlock;
 use vatrena_sender::output_file::write_file;
 use vatrena_types::{AccountId, Directory};
 
-use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, locate_default_keys};
+use crate::client_config::{
+    CLIENT_CONFIG_NAME, ClientConfig, find_system_zone_name, locate_default_keys,
+};
 use crate::local_network::LocalNetwork;
 use crate::supervisor::Supervisor;
 
@@ -120,6 +122,7 @@ fn write_directory(
             genesis: Path::new("..").join(&defaults.genesis),
             key_directory: Path::new("..").join(&defaults.key_directory),
             credential: Some(CREDENTIAL_NAME.into()),
+            time_zone: find_system_zone_name(),
             ..defaults
         };
         client_config.write_file(&directory.join(CLIENT_CONFIG_NAME))?;

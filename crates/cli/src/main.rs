@@ -6,6 +6,7 @@ mod allocator;
 mod client_config;
 mod client_state;
 mod commands;
+mod currencies;
 mod describe;
 mod known_changes;
 mod link_rate;

@@ -186,6 +186,7 @@ pub struct Session {
     pub chain_id: Digest,
     /// The zone of due dates, statement periods and value dates.
     pub time_zone: jiff::tz::TimeZone,
+    pub is_time_zone_configured: bool,
     pub keys: KeyDirectory,
     pub state_file: StateFile,
     pub id_fields: Option<Vec<IdFieldName>>,
@@ -239,6 +240,7 @@ impl Session {
         Ok(Self {
             stored_high_water_mark: state_file.read_high_water_mark()?,
             time_zone: time_zone.clone(),
+            is_time_zone_configured: config.time_zone.is_some(),
             keys: KeyDirectory(config.key_directory),
             genesis: current_genesis,
             chain_id,

@@ -322,3 +322,44 @@ fn connections_are_authenticated_by_the_transport_key_and_not_by_the_voting_key(
         .assert_exit(1)
         .assert_contains("expected the transport key");
 }
+
+#[test]
+fn a_new_currency_has_the_minor_unit_of_iso_4217() {
+    let directory = tempfile::tempdir().unwrap();
+    let initialize_member = |options: &str| {
+        let arguments = format!("member init --dir bank --name bank --host 127.0.0.1 {options}");
+        run_command(directory.path(), &arguments)
+    };
+    for currency in ["JPY:2", "KWD:2", "EUR:0", "EUX:2"] {
+        (initialize_member(&format!("--issue {currency}")).assert_exit(1))
+            .assert_contains("ISO 4217");
+    }
+    initialize_member("--issue JPY --issue KWD --issue USD:6 --nonstandard-currency")
+        .assert_exit(0);
+    let output = run_command(
+        directory.path(),
+        &format_assemble_command(["bank"].into_iter()),
+    );
+    (output.assert_exit(0))
+        .assert_contains("JPY: 0 decimals")
+        .assert_contains("KWD: 3 decimals")
+        .assert_contains("warning: USD has 6 decimals");
+}
+
+#[test]
+fn a_new_member_gets_an_explicit_time_zone() {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, option, expected) in [
+        ("bank-a", "", "Asia/Tokyo"),
+        ("bank-b", "--time-zone Europe/Berlin", "Europe/Berlin"),
+    ] {
+        let arguments = format!("member init --dir {name} --name {name} --host 127.0.0.1 {option}");
+        let mut command = harness::create_command(directory.path(), &arguments);
+        harness::Output::capture_command(command.env("TZ", "Asia/Tokyo")).assert_exit(0);
+        let config = fs::read_to_string(directory.path().join(name).join("client.toml")).unwrap();
+        assert!(
+            config.contains(&format!("time_zone = \"{expected}\"")),
+            "{config}"
+        );
+    }
+}

@@ -198,7 +198,7 @@ fn the_first_run_after_a_new_currency_refuses_its_split_amount() {
         .run_command("key generate keys/issuer-cnh.key")
         .assert_exit(0)
         .stdout;
-    let options = format!("--add-currency CNH:2={}", key.trim());
+    let options = format!("--nonstandard-currency --add-currency CNH:2={}", key.trim());
     let submit = harness::changes::prepare_change(
         directory,
         &options,

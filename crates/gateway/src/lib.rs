@@ -45,6 +45,8 @@ pub struct Bank {
     pub load_key: KeyLoader,
     pub id_fields: Option<Vec<IdField>>,
     pub time_zone: TimeZone,
+    /// If not, `time_zone` is the system's, which says nothing about the hub's local times.
+    pub is_time_zone_configured: bool,
 }
 
 /// The state that all requests share.
@@ -105,6 +107,13 @@ pub async fn run_gateway(
         ..ReadOptions::default()
     };
     options.check_id_fields()?;
+    let zone_name = bank.time_zone.iana_name().unwrap_or("the system's zone");
+    match bank.is_time_zone_configured {
+        true => tracing::info!("dates and local times are in {zone_name}"),
+        false => tracing::warn!(
+            "client.toml has no time_zone, so dates become due in {zone_name}, and an AccptncDtTm needs an offset from UTC"
+        ),
+    }
     let listeners = server::Listeners::bind_ports(&config).await?;
     let gateway = Arc::new(Gateway {
         member,

@@ -129,6 +129,8 @@ impl Gateway {
             id_fields: self.bank.id_fields.clone(),
             settles_between_agents: true,
             time_zone: Some(self.bank.time_zone.clone()),
+            local_time_reference_ms: (self.bank.is_time_zone_configured)
+                .then(|| self.bank.client.get_ledger_time_ms()),
             ..ReadOptions::default()
         };
         let parse_body = || Request::parse(body.to_vec(), &options);

@@ -271,6 +271,12 @@ fn parse_mantissa(text: &str, decimal: char, group: char) -> Option<(u128, i16)>
     Some((digits, i8::try_from(fraction.len()).ok()?.into()))
 }
 
+/// Returns the number of decimals that ISO 4217 gives to the currency `code`.
+pub fn find_minor_unit(code: CurrencyCode) -> Option<u8> {
+    let exponent = iso_currency::Currency::from_code(code.as_str())?.exponent()?;
+    exponent.try_into().ok()
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -3,7 +3,6 @@
 //! A payload has only the children of the message's root, in the version that Vatrena writes.
 
 use anyhow::{Context, Result, ensure};
-use jiff::tz::TimeZone;
 use vatrena_types::{CurrencyCode, ReasonCode};
 
 use crate::pacs008::{is_instant, parse_amount, read_agent};
@@ -266,14 +265,4 @@ impl Document {
     pub fn read_follow_up(&self) -> Result<FollowUpFields> {
         read_only_follow_up(&self.root, self.message_type)
     }
-}
-
-/// Returns the Unix time of an ISO 20022 time. One without an offset is in `time_zone`, or else in UTC.
-pub(crate) fn parse_time_ms(text: &str, time_zone: Option<&TimeZone>) -> Result<u64> {
-    let timestamp = text.parse().or_else(|_| {
-        time_zone
-            .unwrap_or(&TimeZone::UTC)
-            .to_timestamp(text.parse()?)
-    })?;
-    Ok(timestamp.as_millisecond().try_into().unwrap_or(0))
 }

@@ -5,14 +5,15 @@
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use vatrena_types::RoutingId;
+use vatrena_types::{CurrencyCode, RoutingId, format_amount};
 
+use crate::document::read_amount;
 use crate::pacs008::NOT_PROVIDED;
 use crate::synthesis::{
     create_agent, create_amount, create_date, create_supplement, get_follow_up_names,
 };
 use crate::xml::{Element, Leaves};
-use crate::{Document, FollowUpSummary, MessageType, PaymentSummary};
+use crate::{Document, FollowUpSummary, MessageType, PaymentSummary, find_minor_unit};
 
 /// The elements of a `CdtTrfTxInf` that are forwarded.
 const TRANSFER_ELEMENTS: &[&str] = &[
@@ -102,7 +103,37 @@ const FOLLOW_UP_ELEMENTS: &[&str] = &[
 /// The elements of `OrgnlTxRef` that wrap a party of a pacs.008 in `Pty`.
 const PARTY_ELEMENTS: &[&str] = &["UltmtDbtr", "Dbtr", "Cdtr", "UltmtCdtr"];
 
+/// The most digits that an amount of ISO 20022 has.
+const MAX_AMOUNT_DIGITS: usize = 18;
+
 impl Element {
+    /// Gives each amount in this tree the decimals of its currency in ISO 4217, unless that would change its value.
+    fn normalize_amounts(&mut self) {
+        if self.get_currency().is_some()
+            && let Ok((amount, currency)) = read_amount(self)
+            && let Some(decimals) = find_minor_unit(currency)
+            && let Ok(minor_units) = amount.to_minor_units(decimals)
+        {
+            self.write_amount(&format_amount(minor_units, decimals));
+        }
+        let children = self.children.iter_mut();
+        (children.filter(|child| child.name != "SplmtryData")).for_each(Self::normalize_amounts);
+    }
+
+    fn write_amount(&mut self, text: &str) {
+        if text.bytes().filter(u8::is_ascii_digit).count() <= MAX_AMOUNT_DIGITS {
+            text.clone_into(&mut self.text);
+        }
+    }
+
+    /// Normalizes the amounts of a transaction. Its element `name` gets the decimals of the ledger's `amount`.
+    fn write_amounts(&mut self, name: &str, amount: &Option<(String, CurrencyCode)>) {
+        self.normalize_amounts();
+        if let Some((element, (text, _))) = self.find_element_mut(name).zip(amount.as_ref()) {
+            element.write_amount(text);
+        }
+    }
+
     fn retain_children(&mut self, names: &[&[&str]]) {
         let is_listed = |name: &str| names.iter().any(|names| names.contains(&name));
         self.children.retain(|child| is_listed(&child.name));
@@ -179,6 +210,7 @@ impl Document {
         let has_group_date = self.root.find_element("GrpHdr/IntrBkSttlmDt").is_some();
         let transaction = self.find_transaction()?;
         transaction.retain_children(&[TRANSFER_ELEMENTS]);
+        transaction.write_amounts("IntrBkSttlmAmt", &payment.amount);
         write_settlement(transaction, payment.date, agents.each_ref());
         if !has_group_date && transaction.find_element("IntrBkSttlmDt").is_none() {
             (transaction.children).extend(create_date("IntrBkSttlmDt", payment.date));
@@ -199,7 +231,9 @@ impl Document {
         {
             payment_type.take_child("LclInstrm");
         }
-        Ok(Self::from_children(self.message_type, self.root.children))
+        let mut document = Self::from_children(self.message_type, self.root.children);
+        document.adjust_totals();
+        Ok(document)
     }
 
     /// Makes `AccptncDtTm`, from which the deadline of an instant payment counts, the Unix time `accepted_at_ms`.
@@ -246,6 +280,7 @@ impl Document {
         let quoted = transaction.take_child("OrgnlTxRef").unwrap_or_default();
         let quotes_end_to_end_id = transaction.find_element("OrgnlEndToEndId").is_some();
         transaction.retain_children(&[FOLLOW_UP_ELEMENTS, INHERITED_ELEMENTS]);
+        transaction.write_amounts("RtrdIntrBkSttlmAmt", &follow_up.amount);
         transaction.children.extend(original.create_original_ids());
         if quotes_end_to_end_id && original.ids.end_to_end_id.is_none() {
             (transaction.children).push(Element::create_leaf("OrgnlEndToEndId", NOT_PROVIDED));
@@ -278,6 +313,7 @@ impl Document {
         for parent in [&mut transaction, &mut root] {
             if let Some(resolution) = parent.find_element_mut("RsltnRltdInf") {
                 resolution.retain_children(&[&["Compstn", "Chrgs"]]);
+                resolution.normalize_amounts();
             }
         }
         if let Some(header) = root.find_element_mut("GrpHdr") {

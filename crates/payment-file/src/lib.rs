@@ -7,6 +7,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod acceptance_time;
 mod agents;
 mod amount;
 pub mod camt053;
@@ -37,7 +38,7 @@ use quick_xml::events::Event;
 use vatrena_types::{CurrencyCode, Digest, IdField};
 
 pub use agents::{Agents, ResolvedAgents};
-pub use amount::{AmountError, Decimal, DecimalSeparator};
+pub use amount::{AmountError, Decimal, DecimalSeparator, find_minor_unit};
 pub use dates::{
     EARLIER_NOTATION_COUNT, check_is_due, compute_last_due_date, list_earlier_notations,
     sort_date_parts,
@@ -89,8 +90,10 @@ pub struct ReadOptions {
     pub id_fields: Option<Vec<IdField>>,
     /// Whether the agents of a pacs.008 transaction select its accounts, and the customers' accounts are payload.
     pub settles_between_agents: bool,
-    /// The zone of a time without an offset. Default: UTC.
+    /// The sender's zone. Default: UTC.
     pub time_zone: Option<jiff::tz::TimeZone>,
+    /// The present Unix time, if the sender has configured `time_zone`. Without it, an `AccptncDtTm` needs an offset.
+    pub local_time_reference_ms: Option<u64>,
 }
 
 impl ReadOptions {

@@ -403,7 +403,8 @@ impl<'a> Scope<'a> {
         })
     }
 
-    /// Returns the first reason code in the element `name` of the transaction or of its group.
+    /// Returns the first reason code in the element `name` of the transaction or of its group. A proprietary reason is
+    /// `NARR`, since its text may equal an ISO code with another meaning.
     fn read_reason(self, name: &str) -> types::ReasonCode {
         let parents = [self.transaction]
             .into_iter()
@@ -411,9 +412,7 @@ impl<'a> Scope<'a> {
         let reason = parents
             .flat_map(|parent| parent.iter_children(name))
             .find_map(|element| element.find_element("Rsn"));
-        let code = reason.map_or(Some(DEFAULT_REASON), |reason| {
-            reason.find_text("Cd").or(reason.find_text("Prtry"))
-        });
+        let code = reason.map_or(Some(DEFAULT_REASON), |reason| reason.find_text("Cd"));
         code.and_then(|code| code.parse().ok())
             .unwrap_or(types::ReasonCode::NARRATIVE)
     }

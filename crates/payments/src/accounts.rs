@@ -10,6 +10,7 @@ use vatrena_types::{
     RoutingId, SequenceSet, ValidatorIndex,
 };
 
+use crate::instrument::check_instrument;
 use crate::{Payment, PaymentKind, PlannedRow, RowStatus, Transfer, UnresolvedTransfer};
 
 /// Leaves room for the body and the signature, and for the ids and the source that are added later.
@@ -358,27 +359,6 @@ fn convert_unresolved_transfer(
             currency: currency.code,
             amount: stated.amount.to_minor_units(currency.decimals).ok()?,
         })
-}
-
-/// Fails if an instant payment to a bank would settle without that bank's answer.
-fn check_instrument(genesis: &Genesis, stated: &file::Transfer) -> Result<(), Refusal> {
-    let attributes = stated
-        .details
-        .iter()
-        .flat_map(|details| &details.attributes);
-    // The instrument of the transaction follows that of the group header.
-    let is_instant = attributes
-        .rev()
-        .find_map(|(name, text)| Some((name.strip_prefix("PmtTpInf/LclInstrm/")?, text)))
-        .is_some_and(|(name, text)| name == "Cd" && text == "INST");
-    match stated.payee.filter(|_| is_instant && stated.instant.is_none()) {
-        Some(payee) if genesis.find_settling_member(payee).is_some() => {
-            Err(ReasonCode::TransactionNotSupported.with_message(format_args!(
-                "LclInstrm is INST, so the bank of {payee} must accept the payment; pass --settle-between agents"
-            )))
-        }
-        _ => Ok(()),
-    }
 }
 
 /// Fails if `agent` is another member than `member`, which holds `account`.

@@ -15,7 +15,7 @@ use vatrena_types::{
 
 use crate::binding::derive_reference;
 use crate::payment::{SOURCE_ATTRIBUTE, find_stated_date, get_attribute};
-use crate::{Accounts, Payment, Plan};
+use crate::{Accounts, Payment, PaymentKind, Plan};
 
 /// No release before 0.3.0 can use a network with this genesis version or a later one.
 const FIRST_VERSION_WITH_ALL_IDS: u32 = 3;
@@ -61,6 +61,14 @@ pub(crate) fn has_same_period(
                 && date == Day::from_timestamp_ms(holder.proof.header.timestamp_ms)
         }
     }
+}
+
+/// Returns whether the reason of the follow-up `stored` is a proprietary one of `document`. Releases before 0.8.0
+/// took that for an ISO code if it had the form of one.
+pub(crate) fn has_proprietary_reason(document: &str, stored: PaymentKind) -> bool {
+    (stored.get_reason()).is_some_and(|reason| {
+        document.contains(&format!("<Rsn><Prtry>{}</Prtry></Rsn>", reason.as_str()))
+    })
 }
 
 /// Returns whether `transaction` holds an id on behalf of a payment with other ids, or of a file.

@@ -8,6 +8,7 @@
 mod accounts;
 mod agent;
 mod binding;
+mod instrument;
 mod kind;
 pub mod legacy;
 mod marker;

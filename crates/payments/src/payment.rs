@@ -10,7 +10,7 @@ use vatrena_types::{
     Uetr, ValidatorIndex,
 };
 
-use crate::PaymentKind;
+use crate::{PaymentKind, legacy};
 
 /// The attribute that names the message, the batch or the file of a payment.
 pub(crate) const SOURCE_ATTRIBUTE: &str = "source";
@@ -428,8 +428,13 @@ impl Payment {
             (&own.debtor_name, &other.debtor_name),
             (&own.creditor_name, &other.creditor_name),
         ];
+        let has_same_kind = |kind| {
+            self.kind.is_equivalent(kind)
+                || self.kind.get_reason() == Some(ReasonCode::NARRATIVE)
+                    && legacy::has_proprietary_reason(&self.document, kind)
+        };
         self.has_same_transfer(transaction)
-            && PaymentKind::from_transaction(transaction).is_some_and(|(kind, _)| self.kind.is_equivalent(kind))
+            && PaymentKind::from_transaction(transaction).is_some_and(|(kind, _)| has_same_kind(kind))
             && (is_exact
                 || self.has_same_identity(transaction) && self.has_compatible_source(transaction))
             // An unreadable payload equals only itself.

@@ -54,6 +54,8 @@ class ClearingCalls(SettlementCalls):
         starts at `accepted_at`, if that is in the past. Repeat it like `send_payment`.
         """
         check_type("accepted_at", accepted_at, datetime | None)
+        if accepted_at and accepted_at.utcoffset() is None:
+            raise FormatError(f"accepted_at is {accepted_at}, expected a time with a tzinfo")
         accepted_at_ms = int(accepted_at.timestamp() * 1000) if accepted_at else None
         operation = Reserve(payee, currency, self._parse_amount(amount, currency), accepted_at_ms)
         settlement = self._send_operation(

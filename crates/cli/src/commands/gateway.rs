@@ -55,6 +55,7 @@ async fn serve_hub(config: GatewayConfig) -> Result<()> {
             .as_ref()
             .map(|names| names.iter().map(|&name| name.into()).collect()),
         time_zone: session.time_zone.clone(),
+        is_time_zone_configured: session.is_time_zone_configured,
     };
     run_gateway(config, bank, signals.wait_for_signal()).await
 }

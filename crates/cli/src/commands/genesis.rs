@@ -9,6 +9,7 @@ use vatrena_node::descriptor::{assemble_genesis, read_descriptors};
 use vatrena_sender::output_file::write_file;
 use vatrena_types::{Genesis, IdRetention, Parameters};
 
+use crate::currencies::describe_deviation;
 use crate::output::{Exit, print_diagnostic, print_line};
 
 #[derive(clap::Subcommand)]
@@ -99,6 +100,9 @@ fn print_genesis(genesis: &Genesis) -> Result<()> {
         print_line(format_args!(
             "currency {code}: {decimals} decimals, issued by {issuer}"
         ))?;
+        if let Some(deviation) = describe_deviation(code, decimals) {
+            print_diagnostic(format_args!("warning: {deviation}"));
+        }
     }
     let rules = genesis.get_rules();
     print_line(format_args!("protocol version {}", rules.protocol_version))?;

@@ -19,7 +19,10 @@ use vatrena_types::{
 };
 
 use super::{directory, first_start::check_never_finalized, genesis::print_additions};
-use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, locate_default_keys};
+use crate::client_config::{
+    CLIENT_CONFIG_NAME, ClientConfig, find_system_zone_name, locate_default_keys,
+};
+use crate::currencies::{CurrencyArgument, CurrencyOptions};
 use crate::link_rate::LinkRate;
 use crate::local_network::DEFAULT_BASE_PORT;
 use crate::output::{Exit, format_timestamp, print_diagnostic, print_line, warn_on_error};
@@ -69,9 +72,14 @@ pub struct InitArguments {
     base_port: u16,
     #[command(flatten)]
     link_rate: LinkRate,
-    /// A currency that this member issues, and its number of decimals, such as EUR:2
-    #[arg(long, value_name = "CODE:DECIMALS", value_parser = parse_currency)]
-    issue: Vec<(CurrencyCode, u8)>,
+    /// A currency that this member issues, such as EUR; its decimals default to those of ISO 4217
+    #[arg(long, value_name = "CODE[:DECIMALS]", value_parser = CurrencyArgument::parse)]
+    issue: Vec<CurrencyArgument>,
+    #[command(flatten)]
+    currency_options: CurrencyOptions,
+    /// The IANA zone of the bank's business dates and local times [default: this machine's]
+    #[arg(long, value_name = "NAME", value_parser = parse_time_zone)]
+    time_zone: Option<String>,
     /// A BIC by which payment messages name this member
     #[arg(long, value_name = "BIC", value_parser = RoutingId::parse_bic)]
     bic: Vec<RoutingId>,
@@ -132,11 +140,9 @@ fn parse_host(text: &str) -> Result<Host> {
     })
 }
 
-pub fn parse_currency(text: &str) -> Result<(CurrencyCode, u8)> {
-    let (code, decimals) = text
-        .split_once(':')
-        .context("expected CODE:DECIMALS, such as EUR:2")?;
-    Ok((code.parse()?, decimals.parse()?))
+fn parse_time_zone(name: &str) -> Result<String> {
+    jiff::tz::TimeZone::get(name).context("expected an IANA name such as Europe/Berlin")?;
+    Ok(name.to_owned())
 }
 
 pub fn run_command(command: Command) -> Result<Exit> {
@@ -207,7 +213,11 @@ pub fn create_currency(
     ))
 }
 
-fn initialize_member(arguments: InitArguments) -> Result<()> {
+fn initialize_member(mut arguments: InitArguments) -> Result<()> {
+    for currency in &arguments.issue {
+        (arguments.currency_options).check_currency(currency.code, currency.decimals)?;
+    }
+    arguments.time_zone = arguments.time_zone.or_else(find_system_zone_name);
     let mut key_paths = Vec::new();
     // No descriptor names these keys, and they would block a repetition of the command.
     let validator_key = write_member_files(&arguments, &mut key_paths).inspect_err(|_| {
@@ -219,6 +229,10 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
         }
     })?;
     print_line(format_args!("validator key {validator_key}"))?;
+    print_line(format_args!(
+        "time zone {}; set time_zone in {CLIENT_CONFIG_NAME} if the bank has another",
+        arguments.time_zone.as_deref().unwrap_or("unknown")
+    ))?;
     print_line(format_args!(
         "send {} to the other members; it holds no secret",
         arguments.dir.join(DESCRIPTOR_NAME).display()
@@ -267,7 +281,7 @@ fn write_member_files(
         ..ports.describe_validator(&host.name, *name, public_keys.0, public_keys.1)
     };
     let (mut keys, mut currencies) = (vec![node_key.into(), admin_key], Vec::new());
-    for &(code, decimals) in &arguments.issue {
+    for &CurrencyArgument { code, decimals } in &arguments.issue {
         let (currency, key) = create_currency(code, decimals, &key_directory)?;
         key_paths.push(key_directory.get_key_path(currency.issuer));
         currencies.push(currency);
@@ -279,6 +293,7 @@ fn write_member_files(
     write_file(&node_directory.get_config_path(), node_config.as_bytes())?;
     let client_config = ClientConfig {
         preferred_validator: Some(*name),
+        time_zone: arguments.time_zone.clone(),
         ..ClientConfig::create_initial()
     };
     client_config.write_file(&dir.join(CLIENT_CONFIG_NAME))?;

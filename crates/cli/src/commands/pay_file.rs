@@ -191,6 +191,8 @@ fn create_read_options(session: &Session, arguments: &Arguments) -> ReadOptions 
         settles_between_agents: arguments.settle_between.or(session.settle_between)
             == Some(SettlementMode::Agents),
         time_zone: Some(session.time_zone.clone()),
+        local_time_reference_ms: (session.is_time_zone_configured)
+            .then(|| session.get_reader().get_ledger_time_ms()),
         today: select_due_date(session, arguments),
         currencies: Vec::from_iter(
             session

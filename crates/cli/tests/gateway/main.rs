@@ -10,6 +10,7 @@ mod readiness;
 mod renewals;
 mod resendings;
 mod round_trips;
+mod spellings;
 
 use harness::changes::{prepare_change, submit_change};
 use harness::{Devnet, Process, Signal, send_signal};

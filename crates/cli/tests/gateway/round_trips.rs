@@ -116,11 +116,7 @@ async fn a_gateways_credential_restores_a_lost_keyring() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_in_an_earlier_time_zone_reports_what_was_paid_and_pays_nothing_early() {
     let mut devnet = start_devnet();
-    let config = devnet.read_file("gateway-0/client.toml");
-    devnet.write_file(
-        "gateway-0/client.toml",
-        format!("time_zone = 'Etc/GMT+12'\n{config}"),
-    );
+    crate::spellings::set_time_zone(&devnet, Some("Etc/GMT+12"));
     devnet.write_file(
         "east.toml",
         format!(

@@ -4,13 +4,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
-use vatrena_types::{CurrencyCode, Day};
+use vatrena_types::CurrencyCode;
 
 use super::Message;
 use super::transaction::{SharedFields, parse_amount, parse_transaction};
 use crate::amount::Decimal;
-use crate::dates::{check_is_due, compute_last_due_date};
-use crate::document::{check_document_size, check_round_trip, encode_document, parse_time_ms};
+use crate::dates::check_is_due;
+use crate::document::{check_document_size, check_round_trip, encode_document};
 use crate::problems::{ReasonCode, Refusal, Refusals, quote_cell};
 use crate::row::{RowList, sum_amounts};
 use crate::xml::{Element, Leaf, Leaves, XmlReader};
@@ -161,9 +161,13 @@ fn append_supplement(supplement: &Element, list: &mut RowList, first_index: usiz
 /// Fails if the `CreDtTm` in `text` is on a day after today in the sender's zone, whatever its own offset.
 pub fn check_creation_time(text: &str, options: &ReadOptions) -> Result<(), Refusal> {
     let time_zone = options.time_zone.clone().unwrap_or(TimeZone::UTC);
-    parse_time_ms(text, Some(&time_zone)).map_or(Ok(()), |time_ms| {
-        let date = compute_last_due_date(&time_zone, time_ms, Day::MIN);
-        check_is_due("the day of CreDtTm", &date.to_string(), options.today)
+    let local_time = text.parse().map(|time| time_zone.to_datetime(time));
+    local_time.or_else(|_| text.parse()).map_or(Ok(()), |time| {
+        check_is_due(
+            "the day of CreDtTm",
+            &time.date().to_string(),
+            options.today,
+        )
     })
 }
 

@@ -1,16 +1,16 @@
 //! One `CdtTrfTxInf`. Paths are relative to it, and cover versions 2 to 13 of the message.
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Error, Result};
 use jiff::civil::Date;
 use vatrena_types::{AccountId, CurrencyCode, Day, IdField, RoutingId};
 
 use super::ids::NOT_PROVIDED;
 use super::{SETTLEMENT_DATE_ATTRIBUTE, TransferIds};
 use crate::ReadOptions;
+use crate::acceptance_time::parse_acceptance_time_ms;
 use crate::agents::Agents;
 use crate::amount::{AmountError, Decimal, DecimalSeparator};
 use crate::dates::{check_is_due, normalize_date};
-use crate::document::parse_time_ms;
 use crate::problems::ReasonCode::{
     IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDebtorAccount,
     InvalidFormat, NotAllowedCurrency,
@@ -235,16 +235,7 @@ fn read_instant_terms(transaction: &Element, options: &ReadOptions) -> Result<In
     let text = transaction
         .find_text("AccptncDtTm")
         .or(transaction.find_text("AddtlDtTm/AccptncDtTm"));
-    let parse_text = |text| {
-        parse_time_ms(text, options.time_zone.as_ref())
-            .ok()
-            .with_context(|| {
-                format!(
-                    "AccptncDtTm {} is not a time such as 2027-03-31T09:30:00Z",
-                    quote_cell(text)
-                )
-            })
-    };
+    let parse_text = |text| parse_acceptance_time_ms(text, options);
     Ok(InstantTerms {
         accepted_at_ms: text.map(parse_text).transpose()?,
     })

@@ -364,7 +364,11 @@ impl Agent<'_> {
             "the id is not the ledger's"
         );
         ensure!(
-            entry.kind.get_reason() == Some(fields.reason),
+            entry.kind.get_reason() == Some(fields.reason)
+                || crate::legacy::has_proprietary_reason(
+                    entry.transaction.get_document(),
+                    entry.kind
+                ),
             "the reason is not the ledger's"
         );
         ensure!(

@@ -14,10 +14,10 @@ use vatrena_types::{
 use crate::network::create_receipt;
 
 const NOW_MS: u64 = 1_800_000_000_000;
-const HEADER: &str = "<GrpHdr><MsgId>M 1</MsgId><CreDtTm>2027-01-08T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><CtrlSum>12.5</CtrlSum>\
+const HEADER: &str = "<GrpHdr><MsgId>M 1</MsgId><CreDtTm>2027-01-08T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><CtrlSum>12.50</CtrlSum>\
     <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>";
 const TRANSACTION: &str = "<CdtTrfTxInf><PmtId><EndToEndId>E1</EndToEndId><TxId>T1</TxId></PmtId>\
-    <PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt Ccy=\"EUR\">12.5</IntrBkSttlmAmt>\
+    <PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt Ccy=\"EUR\">12.50</IntrBkSttlmAmt>\
     <IntrBkSttlmDt>2027-01-08</IntrBkSttlmDt><ChrgBr>SLEV</ChrgBr>\
     <Dbtr><Nm>Müller &amp; Söhne</Nm><PstlAdr><TwnNm>Köln</TwnNm></PstlAdr></Dbtr>\
     <DbtrAgt><FinInstnId><BICFI>BANKAAAAXXX</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>BANKBBBB</BICFI></FinInstnId></CdtrAgt>\
@@ -60,10 +60,15 @@ impl Banks {
 
     /// Returns the inquiry of a return of 1.00 of the payment T1.
     fn parse_return(&self) -> Inquiry {
+        self.parse_return_with_reason("")
+    }
+
+    fn parse_return_with_reason(&self, reason: &str) -> Inquiry {
         let xml = "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09\"><PmtRtr><GrpHdr><MsgId>M</MsgId>\
             <CreDtTm>2027-01-09T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\
             <TxInf><RtrId>R1</RtrId><OrgnlTxId>T1</OrgnlTxId><RtrdIntrBkSttlmAmt Ccy=\"EUR\">1.00</RtrdIntrBkSttlmAmt>\
             <InstdAgt><FinInstnId><BICFI>BANKAAAA</BICFI></FinInstnId></InstdAgt></TxInf></PmtRtr></Document>";
+        let xml = xml.replace("</TxInf>", &format!("{reason}</TxInf>"));
         let Ok(Request::References(message)) = Request::parse(xml.into(), &ReadOptions::default())
         else {
             unreachable!("the message is a valid pacs.004");
@@ -163,7 +168,7 @@ fn each_transaction_is_forwarded_whole_with_its_own_totals() {
     let banks = Banks::new();
     let supplement = "<SplmtryData><Envlp><Note xmlns=\"urn:example\" kind=\"a&lt;b\"><Line>x</Line></Note></Envlp></SplmtryData>";
     let second = TRANSACTION.replace("T1", "T2");
-    let header = HEADER.replace(">1<", ">2<").replace("12.5", "25");
+    let header = HEADER.replace(">1<", ">2<").replace("12.50", "25");
     let payments = banks
         .plan_payments(
             "08",
@@ -247,7 +252,7 @@ fn a_payload_that_contradicts_the_ledger_is_never_forwarded() {
     let banks = Banks::new();
     let payment = banks.create_payment();
     let forgeries = [
-        ("12.5</Intr", "1250</Intr"),
+        ("12.50</Intr", "1250</Intr"),
         ("EUR", "USD"),
         ("T1", "T2"),
         ("<TxId>T1</TxId>", ""),
@@ -511,4 +516,39 @@ fn a_resending_keeps_its_reason_at_a_gateway_that_lacks_its_creditor_agent() {
         Status::Rejected(Rejection::Ledger(outcome)),
         "the resending has another reason"
     );
+}
+
+#[test]
+fn a_return_whose_proprietary_reason_an_earlier_release_took_for_a_code_stays_the_same_return() {
+    let banks = Banks::new();
+    let reason = "<RtrRsnInf><Rsn><Prtry>AM05</Prtry></Rsn></RtrRsnInf>";
+    let inquiry = banks.parse_return_with_reason(reason);
+    let Action::FollowUp(fields) = &inquiry.reference.action else {
+        unreachable!("a return is a follow-up");
+    };
+    let original = execute_payment(&banks.create_payment(), Outcome::Settled, true);
+    let row = banks.create_agent(1).plan_follow_up(
+        MessageType::Return,
+        (&inquiry, fields),
+        Finding::Found(original),
+        parse_account("member-1.EUR"),
+    );
+    assert_eq!(
+        row.payment.kind,
+        PaymentKind::Return("NARR".parse().unwrap())
+    );
+
+    let earlier = Payment {
+        kind: PaymentKind::Return("AM05".parse().unwrap()),
+        ..row.payment.clone()
+    };
+    let holder = execute_payment(&earlier, Outcome::Settled, true);
+    let context = StatusContext {
+        horizon: Day::MIN,
+        genesis: &banks.network.genesis,
+    };
+    let decision = row.payment.compute_status(&holder, &[], context);
+    assert_eq!(decision.unwrap().status, Status::Settled);
+    let delivery = banks.create_agent(0).deliver_entry(&holder);
+    assert!(delivery.messages[0].xml.contains(reason));
 }

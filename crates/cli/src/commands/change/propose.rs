@@ -8,13 +8,13 @@ use vatrena_keys::describe_missing_keys;
 use vatrena_node::descriptor::Descriptor;
 use vatrena_node::setup::PortBlock;
 use vatrena_types::{
-    Account, AccountId, Change, ChangeAction, Currency, CurrencyCode, Day, EncryptionKey, Genesis,
-    MemberStatus, ParameterName, ProtocolVersion, PublicKey, VersionedAction,
-    compute_default_ready_count,
+    Account, AccountId, Change, ChangeAction, Currency, Day, EncryptionKey, Genesis, MemberStatus,
+    ParameterName, ProtocolVersion, PublicKey, VersionedAction, compute_default_ready_count,
 };
 
 use super::{Proposal, describe_change, open_current_session, write_proposal};
-use crate::commands::member::{derive_issuer_name, parse_currency};
+use crate::commands::member::derive_issuer_name;
+use crate::currencies::{CurrencyArgument, CurrencyOptions};
 use crate::output::{print_diagnostic, print_line};
 use crate::session::{ConnectionArguments, Session};
 
@@ -65,8 +65,10 @@ pub struct Arguments {
     #[arg(long, value_name = "MEMBER=MIB_S", value_parser = parse_pair::<AccountId, u32>)]
     quota: Vec<(AccountId, u32)>,
     /// Add a currency, with the key of its issuer's account, which is named like issuer-usd
-    #[arg(long, value_name = "CODE:DECIMALS=KEY", value_parser = parse_new_currency)]
-    add_currency: Vec<((CurrencyCode, u8), PublicKey)>,
+    #[arg(long, value_name = "CODE[:DECIMALS]=KEY", value_parser = parse_new_currency)]
+    add_currency: Vec<(CurrencyArgument, PublicKey)>,
+    #[command(flatten)]
+    currency_options: CurrencyOptions,
     /// Credit no account that has the name of another member's settlement account, and give that member a substitute. Adding a member or a currency implies this
     #[arg(long)]
     protect_names: bool,
@@ -118,9 +120,9 @@ fn parse_addresses(text: &str) -> Result<(AccountId, [String; 3])> {
     ))
 }
 
-fn parse_new_currency(text: &str) -> Result<((CurrencyCode, u8), PublicKey)> {
+fn parse_new_currency(text: &str) -> Result<(CurrencyArgument, PublicKey)> {
     let (currency, key): (String, PublicKey) = parse_pair(text)?;
-    Ok((parse_currency(&currency)?, key))
+    Ok((CurrencyArgument::parse(&currency)?, key))
 }
 
 fn create_currency_action(currency: &Currency) -> ChangeAction {
@@ -151,7 +153,10 @@ fn list_actions(arguments: &Arguments) -> Result<[Vec<ChangeAction>; 2]> {
                 .encryption_key
                 .map(|key| VersionedAction::SetEncryptionKey { member, key }.into()),
         );
-        actions.extend(descriptor.currencies.iter().map(create_currency_action));
+        for currency in &descriptor.currencies {
+            (arguments.currency_options).check_currency(currency.code, currency.decimals)?;
+            actions.push(create_currency_action(currency));
+        }
         if profile != vatrena_types::MemberProfile::new(validator.name) {
             print_diagnostic(format_args!(
                 "note: {} gets its routing ids, account prefixes and max_accounts when the members \
@@ -179,7 +184,8 @@ fn list_actions(arguments: &Arguments) -> Result<[Vec<ChangeAction>; 2]> {
     for &(member, mib_s) in &arguments.quota {
         actions.push(ChangeAction::SetQuota { member, mib_s });
     }
-    for &((code, decimals), issuer_key) in &arguments.add_currency {
+    for &(CurrencyArgument { code, decimals }, issuer_key) in &arguments.add_currency {
+        arguments.currency_options.check_currency(code, decimals)?;
         actions.push(create_currency_action(&Currency {
             code,
             decimals,
