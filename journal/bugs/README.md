@@ -23,7 +23,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 70 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 39 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
-| [Other and unknown causes](#other-and-unknown-causes) | 18 |
+| [Other and unknown causes](#other-and-unknown-causes) | 19 |
 
 ## Payment identity was inferred by the client
 
@@ -901,5 +901,6 @@ See [the lease](../freshness-lease.md).
 - [The simulator reported a vote whose header had rightly left the log](bug-simulator-reports-replaced-header.md)
 - [The simulator restarted hosts later than its fault model allows](bug-simulator-restarts-hosts-late.md)
 - [A statement listed each cancellation twice](bug-statement-lists-cancellation-twice.md)
+- [A validator that a test had stopped settled a payment](bug-stopped-validator-resumes-in-tests.md)
 - [A test's `pay-file` process once died from a signal](bug-test-client-dies-from-a-signal.md)
 - [Two tests took the listener of a state transfer for the API](bug-tests-connect-to-offer-listener.md)

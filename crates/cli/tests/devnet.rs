@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::process::Stdio;
 
 use harness::{Devnet, PORTS_PER_NODE, Signal, create_command, run_command, wait_until};
+use rustix::process::{Pid, getpgid};
 use vatrena_types::Genesis;
 
 #[test]
@@ -107,6 +108,21 @@ fn killing_the_leader_loses_and_repeats_nothing() {
     assert!(log_after.starts_with(&log_before));
     assert!(log_after.last().unwrap()["view"].as_u64().unwrap() > view);
     assert!(devnet.process.is_running());
+}
+
+/// The tests that pause a validator rely on both properties of the harness.
+#[test]
+fn sigstop_stops_every_thread_outside_the_process_group_of_the_tests() {
+    let devnet = Devnet::start(1);
+    let pid = devnet.read_validator_pid(0);
+    let process_group = getpgid(Pid::from_raw(pid.cast_signed())).unwrap();
+    assert_ne!(process_group, getpgid(None).unwrap());
+    for _ in 0..100 {
+        devnet.signal_validator(0, Signal::STOP);
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        devnet.signal_validator(0, Signal::CONT);
+        assert!(status.contains("State:\tT"), "{status}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -79,6 +79,15 @@ impl ChildProcess {
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         if self.poll_exit()?.is_none() {
             kill_process(Pid::from_child(&self.child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every thread has stopped after SIGSTOP, or the process has exited.
+    pub fn wait_until_stopped(&mut self) -> Result<()> {
+        if self.poll_exit()?.is_none() {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(Pid::from_child(&self.child)), options)?;
         }
         Ok(())
     }

@@ -26,9 +26,6 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The time for which a process may keep running after SIGSTOP was sent.
-const STOP_SIGNAL_DELAY: Duration = Duration::from_millis(2);
-
 pub enum Instruction {
     /// Brings the process into the state that these active faults require.
     ApplyFaults(Vec<ScheduledFault>),
@@ -163,7 +160,9 @@ impl Supervisor {
                 let image = directory.get_snapshot_directory(self.validator, fault_index);
                 let was_paused = self.is_paused;
                 self.set_paused(true)?;
-                std::thread::sleep(STOP_SIGNAL_DELAY);
+                if let Some(process) = &mut self.process {
+                    process.wait_until_stopped()?;
+                }
                 std::fs::create_dir_all(&data_directory)?;
                 let deferred = capture_directory(&data_directory, &image)?;
                 self.set_paused(was_paused)?;

@@ -6,23 +6,21 @@
 pub mod changes;
 pub mod clock;
 pub mod cluster;
+mod signals;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc;
 
-use rustix::process::{Pid, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
 pub use rustix::process::Signal;
+pub use signals::send_signal;
 pub use vatrena_testkit::{reserve_ports, wait_until};
 
 pub const PORTS_PER_NODE: u16 = 4;
-
-pub fn send_signal(pid: u32, signal: Signal) {
-    kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
-}
 
 /// Returns 0 if the process has exited.
 pub fn read_peak_resident_mib(pid: u32) -> usize {
@@ -99,6 +97,7 @@ pub struct Process {
     child: Child,
     command_line: String,
     output_path: PathBuf,
+    _kill_guard: mpsc::Sender<()>,
 }
 
 impl Process {
@@ -109,15 +108,14 @@ impl Process {
     pub fn spawn_prepared(directory: &Path, mut command: Command) -> Self {
         let output_path = directory.join(format!("output-{:08x}.log", rand::random::<u32>()));
         let output = File::create(&output_path).unwrap();
-        let child = command
-            .stdout(output.try_clone().unwrap())
-            .stderr(output)
-            .spawn()
-            .unwrap();
+        command.stdout(output.try_clone().unwrap()).stderr(output);
+        let command_line = format!("{command:?}");
+        let (child, kill_guard) = signals::spawn_process_group(command);
         Self {
             child,
-            command_line: format!("{command:?}"),
+            command_line,
             output_path,
+            _kill_guard: kill_guard,
         }
     }
 
