@@ -8,13 +8,14 @@ import tempfile
 from pathlib import Path
 
 from promise_check.check import format_findings
+from promise_check.packet_loss import LossyLoopback
 
 from .campaign import Campaign, CampaignScenario
 from .clearing import ClearingCampaign
 from .combined import CombinedCampaign, CombinedScenario
 from .instant import InstantCampaign
 from .resending import ResendingCampaign
-from .upgrade import UpgradeCheck, UpgradeScenario
+from .upgrade import UpgradeCampaign
 
 _EXIT_VIOLATION = 3
 _Campaign = Campaign | InstantCampaign | ClearingCampaign | ResendingCampaign
@@ -38,10 +39,12 @@ def _build_parser() -> argparse.ArgumentParser:
     gateway = commands.add_parser("gateway", help="exchange ISO 20022 messages through gateways")
     gateway.add_argument("--admit-member", action="store_true", help="a bank joins during the run")
     resending = commands.add_parser("resending", help="resend all messages on later days")
-    for command in (campaign, gateway, resending):
+    upgrade = commands.add_parser("upgrade", help="roll from the previous release under load")
+    upgrade.add_argument("old_program", type=_resolve_path, help="vatrena of that release")
+    for command in (campaign, gateway, resending, upgrade):
         command.add_argument("--schemas", type=_resolve_path, help="validate with these XSD files")
     parser.set_defaults(schemas=None, admit_member=False)
-    for command in (campaign, instant, gateway, resending):
+    for command in (campaign, instant, gateway, resending, upgrade):
         command.add_argument(
             "--tls-proxy", type=_resolve_path, required=True, help="the example of vatrena-api"
         )
@@ -50,13 +53,7 @@ def _build_parser() -> argparse.ArgumentParser:
         command.add_argument("--phase-duration-s", type=float, default=10)
         command.add_argument("--token", action="store_true", help="keep account keys in SoftHSM")
         command.add_argument("--stores", action="store_true", help="restore from object stores")
-    upgrade = commands.add_parser("upgrade", help="rerun the files of released programs")
-    upgrade.add_argument("old_programs", type=_resolve_path, nargs="+", metavar="OLD_PROGRAM")
-    upgrade.add_argument("--retention-days", type=int, help="id_retention_days of the network")
-    upgrade.add_argument("--idle-days", type=int, default=0, help="the days before the upgrade")
-    upgrade.add_argument(
-        "--state-last-date", action="store_true", help="activate with --last-legacy-date"
-    )
+        command.add_argument("--packet-loss", action="store_true", help="a fault that needs root")
     combined = commands.add_parser("combined", help="combine the features; use `run-combined`")
     combined.add_argument("--namespace-prefix", required=True)
     combined.add_argument("--link-mbit-s", type=int, required=True)
@@ -69,9 +66,7 @@ def _build_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def _create_check(
-    arguments: argparse.Namespace, directory: Path
-) -> _Campaign | CombinedCampaign | UpgradeCheck:
+def _create_check(arguments: argparse.Namespace, directory: Path) -> _Campaign | CombinedCampaign:
     if arguments.command == "combined":
         combined = CombinedScenario(
             arguments.program,
@@ -81,27 +76,21 @@ def _create_check(
             arguments.incident_count,
         )
         return CombinedCampaign(combined, directory, arguments.base_port)
-    if arguments.command in _CAMPAIGNS:
-        campaign = CampaignScenario(
-            arguments.program,
-            arguments.tls_proxy,
-            arguments.seed,
-            arguments.phase_count,
-            arguments.phase_duration_s,
-            arguments.schemas,
-            arguments.token,
-            arguments.stores,
-            arguments.admit_member,
-        )
-        return _CAMPAIGNS[arguments.command](campaign, directory, arguments.base_port)
-    upgrade = UpgradeScenario(
-        tuple(arguments.old_programs),
+    campaign = CampaignScenario(
         arguments.program,
-        arguments.retention_days,
-        arguments.idle_days,
-        arguments.state_last_date,
+        arguments.tls_proxy,
+        arguments.seed,
+        arguments.phase_count,
+        arguments.phase_duration_s,
+        arguments.schemas,
+        arguments.token,
+        arguments.stores,
+        arguments.admit_member,
+        LossyLoopback() if arguments.packet_loss else None,
     )
-    return UpgradeCheck(upgrade, directory, arguments.base_port)
+    if arguments.command == "upgrade":
+        return UpgradeCampaign(campaign, arguments.old_program, directory, arguments.base_port)
+    return _CAMPAIGNS[arguments.command](campaign, directory, arguments.base_port)
 
 
 if __name__ == "__main__":

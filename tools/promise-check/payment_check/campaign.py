@@ -15,6 +15,7 @@ from pathlib import Path
 from promise_check import record
 from promise_check.genesis import Genesis
 from promise_check.history import Findings, History
+from promise_check.packet_loss import API_PORT_OFFSET, LossRule, LossyLoopback
 from promise_check.recorder import read_whole_log
 from promise_check.wallet import Wallet
 
@@ -35,6 +36,7 @@ _SCOPES = {
     _LYING_CLIENT: "submit,read-own",
     "submit": "submit",
 }
+_LOSS_PERCENTS = (1, 5, 20, 100)
 _RETENTION_DAYS = (None, 1, 1, 2, 3)
 
 
@@ -50,6 +52,8 @@ class CampaignScenario:
     uses_token: bool = False
     uses_stores: bool = False
     admits_member: bool = False
+    loopback: LossyLoopback | None = None
+    """Adds packet loss to the faults."""
 
     def prepare_members(self, network: Network) -> None:
         """Call it before the nodes start."""
@@ -61,6 +65,22 @@ class CampaignScenario:
 
 
 def inject_fault(
+    network: Network, generator: random.Random, scenario: CampaignScenario, findings: Findings
+) -> None:
+    if scenario.loopback and generator.randrange(2):
+        nodes = generator.sample(network.nodes, generator.randint(1, len(network.nodes)))
+        offsets = range(API_PORT_OFFSET + 1)
+        ports = tuple(network.get_base_port(node) + offset for node in nodes for offset in offsets)
+        scenario.loopback.replace_rules([LossRule(ports, generator.choice(_LOSS_PERCENTS))])
+        time.sleep(scenario.phase_duration_s * 2 / 3)
+        scenario.loopback.replace_rules([])
+        findings.counts["dropped packets"] = scenario.loopback.read_drop_count()
+        time.sleep(scenario.phase_duration_s / 3)
+    else:
+        _inject_node_fault(network, generator, scenario.phase_duration_s, findings)
+
+
+def _inject_node_fault(
     network: Network, generator: random.Random, duration_s: float, findings: Findings
 ) -> None:
     third_s = duration_s / 3
@@ -127,9 +147,7 @@ class Campaign:
                         self._findings.counts["changes of the window"] += 1
                     elif phase % 3 == 1:
                         self._rotate_encryption_key()
-                    inject_fault(
-                        network, self._random, self._scenario.phase_duration_s, self._findings
-                    )
+                    inject_fault(network, self._random, self._scenario, self._findings)
                 network.wait_until_ready()
             return self._collect_log()
 

@@ -22,8 +22,8 @@ from .messages import CUSTOMER_IBANS, CUSTOMER_MARKER
 from .network import FIRST_FREE_PORT_OFFSET, LIES_FILE_NAME, MEMBERS, Network
 from .schemas import validate_messages
 
-*_BANKS, _THIRD_BANK = MEMBERS
-_JOINING_BANK = _BANKS[-1]
+*BANKS, _THIRD_BANK = MEMBERS
+_JOINING_BANK = BANKS[-1]
 _OPENING_BALANCE = 10**8
 _PARTITION_COUNT = 3
 _CUT_OFF_COUNT = 5
@@ -38,6 +38,7 @@ class ClearingCampaign:
     def run_check(self) -> Findings:
         findings = ClearingOracle(self.record_run()).check_record()
         findings.counts += self._findings.counts
+        findings.violations += self._findings.violations
         inboxes = (xml for bank in self._record.banks.values() for xml in bank.inbox)
         messages = *self._record.responses, *inboxes
         validate_messages(messages, self._scenario.schema_directory, findings)
@@ -54,9 +55,9 @@ class ClearingCampaign:
             scenario.prepare_members(network)
             network.start_nodes()
             stack.enter_context(network.run_lying_node(self._scenario.tls_proxy))
-            founders = [bank for bank in _BANKS if bank in network.nodes]
+            founders = [bank for bank in BANKS if bank in network.nodes]
             hubs = {bank: self._connect_bank(bank, stack) for bank in founders}
-            traffic = HubTraffic(hubs, self._record, scenario.seed, _BANKS)
+            traffic = HubTraffic(hubs, self._record, scenario.seed, BANKS)
             with traffic.run_hubs():
                 for phase in range(scenario.phase_count):
                     if scenario.admits_member and phase == scenario.phase_count // 3:
@@ -79,7 +80,7 @@ class ClearingCampaign:
         self._findings.counts["admitted members"] += 1
 
     def _connect_bank(self, bank: str, stack: contextlib.ExitStack) -> Hub:
-        network, index = self._network, _BANKS.index(bank)
+        network, index = self._network, BANKS.index(bank)
         network.open_account(f"{bank}.EUR", bank, _OPENING_BALANCE)
         self._record.banks[bank] = BankRecord(opening_balance=Decimal(_OPENING_BALANCE))
         first_port = network.base_port + FIRST_FREE_PORT_OFFSET + INSTANCE_COUNT * index
@@ -94,7 +95,7 @@ class ClearingCampaign:
         network, duration_s = self._network, self._scenario.phase_duration_s
         with ThreadPoolExecutor() as executor:
             kills = executor.submit(self._kill_gateways, random.Random(self._random.random()))
-            inject_fault(network, self._random, duration_s, self._findings)
+            inject_fault(network, self._random, self._scenario, self._findings)
             kills.result()
         network.wait_until_ready()
         if phase % 3 == 0:

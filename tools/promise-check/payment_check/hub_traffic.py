@@ -50,6 +50,7 @@ class HubTraffic:
         self._transfers: dict[tuple[str, str], Transfer] = {}
         self._calls = ThreadPoolExecutor(_MAX_CONCURRENT_CALLS)
         self._answers: list[Future[str]] = []
+        self._posted_calls: set[_Call] = set()
         self._stops_sending, self._stops_reading = threading.Event(), threading.Event()
 
     @contextlib.contextmanager
@@ -74,6 +75,11 @@ class HubTraffic:
     def add_hub(self, bank: str, hub: Hub) -> None:
         self.hubs = self.hubs | {bank: hub}
         self._readers.append(self._tasks.submit(self._follow_inbox, bank))
+
+    def resend_messages(self) -> None:
+        """Post each distinct message again. Call it after `run_hubs`."""
+        with ThreadPoolExecutor(_SENDER_COUNT) as executor:
+            list(executor.map(lambda call: self._post_message(*call), list(self._posted_calls)))
 
     def _follow_inbox(self, bank: str) -> None:
         cursor = ""
@@ -180,6 +186,7 @@ class HubTraffic:
     def _post_message(self, bank: str, xml: str, *transfers: Transfer) -> str:
         """Record the status of each transaction, and return that of the first."""
         start_time = _get_time()
+        self._posted_calls.add((bank, xml, *transfers))
         response = self.hubs[bank].post_message(xml)
         if response.status != HTTPStatus.OK:
             raise RuntimeError(f"{bank} got {response} for {xml}")

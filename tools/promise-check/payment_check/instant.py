@@ -84,7 +84,7 @@ class InstantCampaign:
 
     def _run_phase(self, phase: int) -> None:
         network = self._network
-        inject_fault(network, self._fault_random, self._scenario.phase_duration_s, self._findings)
+        inject_fault(network, self._fault_random, self._scenario, self._findings)
         network.wait_until_ready()
         if phase % 3 == 0:
             network.make_change(f"--set=availability_ttl_ms={10_001 + phase}")

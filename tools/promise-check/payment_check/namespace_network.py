@@ -119,7 +119,7 @@ class NamespaceNetwork(Network):
     def configure_node(self, node: str) -> None:
         """Make a short run evict its log, to an S3 server or, on every third host, a directory."""
         path = f"{node}/node.toml"
-        address = f"{self.get_host(node)}:{self._get_base_port(node) + 3}"
+        address = f"{self.get_host(node)}:{self.get_base_port(node) + 3}"
         settings = {"segment_mib": 1, "disk_budget_mib": 64, "min_free_disk_mib": 8}
         settings |= {"batch_cache_mib": 1, "api_threads": 1, "snapshot_interval_blocks": 128}
         for key, value in (settings | {"operator_listen": address}).items():

@@ -54,6 +54,8 @@ class Network:
     processes: dict[str, subprocess.Popen[bytes]] = field(default_factory=dict)
     variables: dict[str, str] = field(default_factory=dict)
     """Added to the environment of every process."""
+    node_programs: dict[str, Path] = field(default_factory=dict)
+    """Replaces `program` for the nodes that it names."""
 
     def list_members(self) -> list[str]:
         return [node for node in self.nodes if node in MEMBERS]
@@ -116,9 +118,6 @@ class Network:
             raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr}")
         return result.stdout
 
-    def has_option(self, command: str, option: str) -> bool:
-        return option in self.require_success(*command.split(), "--help").split()
-
     def launch_members(self, retention_days: int | None) -> None:
         members = self.list_members()
         for member in members:
@@ -132,11 +131,10 @@ class Network:
             self.join_member(member, "genesis.toml", chain_id)
 
     def initialize_member(self, member: str) -> None:
-        has_directory = self.has_option("member init", "--routing-id")
         self.require_success(
             *("member", "init", "--dir", member, "--name", member),
             *("--host", self.get_host(member), *self.list_link_options(member)),
-            *(("--routing-id", BICS[member]) if has_directory else ()),
+            *("--routing-id", BICS[member]),
             *(("--issue", "EUR:2") if member == MEMBERS[0] else ()),
         )
 
@@ -161,7 +159,7 @@ class Network:
 
     def format_node_selection(self, node: str, key: str) -> str:
         """Return the line of `client.toml` with which a client reads only from `node`."""
-        address = f"{self.get_host(node)}:{self._get_base_port(node) + 2}"
+        address = f"{self.get_host(node)}:{self.get_base_port(node) + 2}"
         return f'followers = [{{ key = "{key}", api_address = "{address}" }}]\n'
 
     def create_client(self, member: str, name: str, scopes: str, settings: str = "") -> str:
@@ -190,7 +188,7 @@ class Network:
     def redirect_to_lying_node(self, client: str) -> None:
         """Make `client` ask the API of `run_lying_node` first. The CLI uses its TLS proxy."""
         text = (self.directory / "genesis.toml").read_text()
-        address = f':{self._get_base_port(LYING_MEMBER) + 2}"'
+        address = f':{self.get_base_port(LYING_MEMBER) + 2}"'
         for name, offset in [("genesis.toml", 0), ("genesis-proxy.toml", 2)]:
             port = self.base_port + _LYING_PORT_OFFSET + offset
             (self.directory / client / name).write_text(text.replace(address, f':{port}"'))
@@ -236,17 +234,22 @@ class Network:
     def start_node(self, node: str) -> None:
         with (self.directory / f"{node}.log").open("ab") as log:
             self.processes[node] = subprocess.Popen(
-                [self.program, "node", "--dir", node],
+                [self.node_programs.get(node, self.program), "node", "--dir", node],
                 cwd=self.directory,
                 env=self.build_environment(),
                 stdout=log,
                 stderr=log,
             )
 
-    def kill_node(self, node: str) -> None:
+    def stop_node(self, node: str, stop_signal: signal.Signals) -> int:
+        """Return the exit code."""
         process = self.processes.pop(node)
-        process.kill()
+        process.send_signal(stop_signal)
         reap_process(process)
+        return process.returncode
+
+    def kill_node(self, node: str) -> None:
+        self.stop_node(node, signal.SIGKILL)
 
     def wipe_disk(self, node: str) -> None:
         shutil.rmtree(self.directory / node / "data")
@@ -275,9 +278,8 @@ class Network:
         """Stop all nodes, and start them with their clocks at `instant`."""
         self.stop_nodes()
         self.set_time(instant)
-        if self.has_option("member", "confirm-clock"):
-            for member in MEMBERS:
-                self.require_success("member", "confirm-clock", "--dir", member)
+        for member in MEMBERS:
+            self.require_success("member", "confirm-clock", "--dir", member)
         self.start_nodes()
 
     def wait_until_ready(self) -> None:
@@ -309,14 +311,14 @@ class Network:
         return "127.0.0.1"
 
     def list_link_options(self, node: str) -> tuple[object, ...]:
-        return "--base-port", self._get_base_port(node)
+        return "--base-port", self.get_base_port(node)
 
     def read_operator_page(self, node: str, path: str) -> bytes:
-        url = f"http://{self.get_host(node)}:{self._get_base_port(node) + 3}/{path}"
+        url = f"http://{self.get_host(node)}:{self.get_base_port(node) + 3}/{path}"
         with _HTTP.open(url, timeout=5) as response:
             return bytes(response.read())
 
-    def _get_base_port(self, node: str) -> int:
+    def get_base_port(self, node: str) -> int:
         return self.base_port + PORTS_PER_NODE * self.nodes.index(node)
 
     def _is_ready(self, node: str) -> bool:

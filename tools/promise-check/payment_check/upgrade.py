@@ -1,293 +1,215 @@
-"""Pays files with released programs, upgrades the network, and sends every file again."""
+"""Rolls a network of the previous release as docs/upgrades.md says, while its banks pay."""
 
-import collections
-import datetime
-import itertools
+import contextlib
 import json
-import random
+import re
 import signal
-import uuid
+import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from decimal import Decimal
 from pathlib import Path
 
-from promise_check.history import Findings
+from .campaign import CampaignScenario, inject_fault
+from .clearing import BANKS, ClearingCampaign
+from .clearing_oracle import ClearingRecord
+from .hub_traffic import HubTraffic
+from .namespace_network import wait_until
+from .network import FOLLOWER, MEMBERS
 
-from .instructions import Answer, Channel, Instruction, Row, Status, send_instruction
-from .network import MEMBERS, Network
-
-_PAYERS, _PAYEE = ("ids-a", "batches-a"), "payee-b"
-_ROW_COUNT, _INTERRUPTED_ROW_COUNT = 3, 300
-_CONCURRENT_COMMANDS = 24
-_RERUN_DAYS = (0, 1, 2, 3, 5, 9)
-"""The days after the upgrade on which every instruction is sent again."""
-_ID_FIELDS = ("uetr", "tx_id", "instr_id")
-_EASTERN_TIME_ZONE = "UTC-14"
-"""In POSIX notation. At noon in UTC, its date is the next day."""
-_ACTIVATION_OPTIONS = ("--protocol-version", "4")
+_FILE_ROW_COUNT = 100
+_FILE_TOTAL = Decimal(_FILE_ROW_COUNT)
+_FILE_CLIENT = f"{MEMBERS[0]}-files"
+_EXIT_UNKNOWN = 4
+_EXIT_TIMEOUT_S = 120
 
 
-@dataclass(frozen=True)
-class UpgradeScenario:
-    old_programs: tuple[Path, ...]
-    """The first launches the network, and each pays its own files."""
-    new_program: Path
-    retention_days: int | None
-    idle_days: int
-    """The days between the last old payment and the upgrade."""
-    states_last_date: bool
-    """Whether the activation has the true `--last-legacy-date`."""
+class UpgradeCampaign(ClearingCampaign):
+    def __init__(
+        self, scenario: CampaignScenario, old_program: Path, directory: Path, base_port: int
+    ) -> None:
+        super().__init__(replace(scenario, program=old_program), directory, base_port)
+        self._old_program, self._new_program = old_program, scenario.program
+        self._file_count = 0
 
-
-class Corpus:
-    """Builds instructions in which each row has its own amount, which identifies it in the log."""
-
-    def __init__(self) -> None:
-        self._numbers = itertools.count(101)
-
-    def generate_instructions(
-        self, network: Network, needs_dates: bool, row_count: int
-    ) -> Iterator[tuple[str, Instruction]]:
-        today = network.get_time().date()
-        for channel, features in self._list_kinds():
-            number = next(self._numbers)
-            date = today + datetime.timedelta(("tomorrow" in features) - ("yesterday" in features))
-            count = 1 if channel is Channel.PAY else row_count
-            rows = tuple(self._build_row(features, date) for _ in range(count))
-            options = [f"--batch-id=batch-{number}"] if "batch" in features else []
-            if needs_dates and rows[0].date is None:
-                options.append(f"--business-date={date}")
-            if "odd_title" in features and network.has_option("pay-file", "--ignore-title"):
-                options.append("--ignore-title")
-            titles = {"title": "Payroll", "dated_title": f"Payroll {date}", "odd_title": "Zephyr"}
-            instruction = Instruction(
-                channel,
-                rows,
-                tuple(options),
-                message_id=f"MESSAGE-{number}",
-                creation_date=date,
-                title="".join(titles.get(feature, "") for feature in features),
-                id_heading="reference" if "reference" in features else "payment_id",
-                time_zone=_EASTERN_TIME_ZONE if "tomorrow" in features else "UTC",
-            )
-            yield f"{channel} {'+'.join(features)}", instruction
-
-    @staticmethod
-    def _list_kinds() -> list[tuple[Channel, list[str]]]:
-        kinds = {
-            Channel.PACS008: [
-                *("uetr tx_id instr_id", "uetr tx_id instr_id end_to_end_id", "uetr tx_id"),
-                *("uetr", "tx_id", "instr_id", "instr_id end_to_end_id", "end_to_end_id"),
-                *("tx_id instr_id", "uetr instr_id", "tx_id uuid", "instr_id uuid"),
-            ],
-            Channel.CSV: [
-                *("batch", "batch title", "batch dated_title", "batch odd_title", "sequence"),
-                *("tx_id", "tx_id batch", "tx_id title", "tx_id odd_title", "tx_id uuid"),
-                *("uetr", "uetr batch", "uetr tx_id", "tx_id reference batch", "tx_id sequence"),
-                "tx_id reference sequence",
-            ],
-            Channel.PAY: ["tx_id", "uetr", "uetr tx_id", "tx_id uuid", "sequence"],
-        }
-        return [
-            (channel, f"{features} {date}".split())
-            for channel, variants in kinds.items()
-            for features in variants
-            for date in ("", "today", "yesterday", "tomorrow")
-        ]
-
-    def _build_row(self, features: list[str], date: datetime.date) -> Row:
-        number = next(self._numbers)
-
-        def build_id(feature: str, prefix: str) -> str:
-            text = uuid.uuid4().hex.upper() if "uuid" in features else f"{prefix}-{number}"
-            return text if feature in features else ""
-
-        return Row(
-            payer=_PAYERS["batch" in features],
-            payee=_PAYEE,
-            amount=str(Decimal(number).scaleb(-2)),
-            remittance="" if "reference" in features else f"Invoice number {number}",
-            uetr=str(uuid.uuid4()) if "uetr" in features else "",
-            tx_id=build_id("tx_id", "INV"),
-            instr_id=build_id("instr_id", "INSTR"),
-            end_to_end_id=build_id("end_to_end_id", "END") or "NOTPROVIDED",
-            date=date if {"today", "yesterday", "tomorrow"} & set(features) else None,
-            sequence=number if "sequence" in features else None,
-        )
-
-
-def generate_resendings(instruction: Instruction) -> Iterator[tuple[str, Instruction]]:
-    """Yield each resending that keeps the date and one id of `instruction`, in any field."""
-    first_row = instruction.rows[0]
-    is_undated = first_row.date is None and instruction.channel is not Channel.PACS008
-    for source, target in itertools.product(_ID_FIELDS, repeat=2):
-        text = getattr(first_row, source)
-        is_uuid = len(text) >= 32
-        if not text or (target == "uetr" and not is_uuid) or (target == "instr_id" and is_undated):
-            continue
-        rows = []
-        for row in instruction.rows:
-            text = getattr(row, source)
-            if is_uuid:
-                text = str(uuid.UUID(text)) if target == "uetr" else uuid.UUID(text).hex
-            uetr, tx_id, instr_id = (text if name == target else "" for name in _ID_FIELDS)
-            rows.append(replace(row, uetr=uetr, tx_id=tx_id, instr_id=instr_id))
-        resending = replace(
-            instruction,
-            channel=instruction.channel if is_undated else Channel.PACS008,
-            rows=tuple(rows),
-            options=instruction.options if is_undated else (),
-            message_id=f"{instruction.message_id}-R",
-        )
-        yield f"its {source} as {target}", resending
-
-
-class UpgradeCheck:
-    def __init__(self, scenario: UpgradeScenario, directory: Path, base_port: int) -> None:
-        self._scenario = scenario
-        self._network = Network(directory, scenario.old_programs[0], base_port)
-        self._findings = Findings()
-        self._instructions: list[tuple[str, Instruction]] = []
-        self._resendings: list[tuple[str, Instruction]] = []
-        """Of other rows than `_instructions`, since a rerun would claim all of their ids."""
-        self._answers: dict[str, list[tuple[str, Answer]]] = collections.defaultdict(list)
-        """By amount, the description of each run and its answer."""
-
-    def run_check(self) -> Findings:
-        network, scenario, corpus = self._network, self._scenario, Corpus()
-        network.directory.mkdir()
-        network.set_time(network.get_time().replace(hour=12, minute=0))
-        try:
-            network.launch_members(scenario.retention_days)
-            network.start_nodes()
-            network.open_account(_PAYEE, MEMBERS[1], 0)
-            for payer in _PAYERS:
-                network.open_account(payer, MEMBERS[0], 10**10)
-            for index, program in enumerate(scenario.old_programs):
-                if index > 0:
-                    self._install_program(program, 0)
-                self._instructions += self._pay_corpus(corpus)
-                self._resendings += [
-                    (f"{name} with {change}", resending)
-                    for name, instruction in self._pay_corpus(corpus)
-                    for change, resending in generate_resendings(instruction)
-                ]
-            old_amounts = set(self._count_payments())
-            self._findings.counts["payments of released programs"] = len(old_amounts)
-            last_date = network.get_time().date() + datetime.timedelta(1)
-            date_options = [f"--last-legacy-date={last_date}"] * scenario.states_last_date
-            self._install_program(scenario.new_program, scenario.idle_days)
-            self._send_instructions("before the activation", self._instructions)
-            key_options = map(network.generate_encryption_key, MEMBERS)
-            network.make_change(*_ACTIVATION_OPTIONS, *date_options, *key_options)
-            self._send_instructions("without id_fields", self._instructions)
-            network.set_option(f"{MEMBERS[0]}/client.toml", "id_fields", _ID_FIELDS)
-            self._rerun_instructions()
-            self._compare_answers()
-        finally:
-            network.stop_nodes()
-        network.require_success("audit", "--genesis", "genesis.toml", MEMBERS[0])
-        return self._findings
-
-    def _install_program(self, program: Path, idle_days: int) -> None:
+    def record_run(self) -> ClearingRecord:
         network = self._network
-        network.stop_nodes()
-        network.program = program
-        for member in MEMBERS:
-            # Only 0.1.0 lacks this key.
-            if network.get_option(f"{member}/node.toml", "anonymous_access") is None:
-                network.set_option(f"{member}/node.toml", "bulk_mbit_s", 1000)
-        network.restart_nodes(network.get_time() + datetime.timedelta(idle_days, seconds=1))
+        network.directory.mkdir()
+        with contextlib.ExitStack() as stack:
+            stack.callback(network.stop_nodes)
+            self._launch_network()
+            stack.enter_context(network.run_lying_node(self._scenario.tls_proxy))
+            hubs = {bank: self._connect_bank(bank, stack) for bank in BANKS}
+            traffic = HubTraffic(hubs, self._record, self._scenario.seed)
+            with traffic.run_hubs(), self._run_file_payments():
+                self._upgrade_network()
+            traffic.resend_messages()
+            self._check_old_results()
+            for bank, hub in hubs.items():
+                self._read_bank(bank, hub)
+        for node in network.nodes:
+            network.require_success("audit", "--genesis=genesis.toml", node)
+        return self._record
 
-    def _pay_corpus(self, corpus: Corpus) -> Iterator[tuple[str, Instruction]]:
-        """Yield the instructions that the installed program has accepted."""
-        network, needs_dates = self._network, self._scenario.retention_days is not None
-        version = network.require_success("--version").split()[1]
-        large = list(corpus.generate_instructions(network, needs_dates, _INTERRUPTED_ROW_COUNT))
-        instructions = [
-            *corpus.generate_instructions(network, needs_dates, _ROW_COUNT),
-            *random.sample(large, 8),
-        ]
-
-        def pay_instruction(instruction: Instruction) -> list[Answer]:
-            is_interrupted = len(instruction.rows) == _INTERRUPTED_ROW_COUNT
-            interruption = (random.uniform(0.1, 0.8), signal.SIGKILL) if is_interrupted else None
-            return send_instruction(network, instruction, interruption=interruption)
-
-        with ThreadPoolExecutor(_CONCURRENT_COMMANDS) as executor:
-            results = executor.map(pay_instruction, (item for _, item in instructions))
-            for (name, instruction), answers in zip(instructions, results, strict=True):
-                if answers[0].status is not Status.REFUSED:
-                    yield f"{version} {name}", instruction
-                    self._answers |= {row.amount: [] for row in instruction.rows}
-                    self._findings.counts["instructions of released programs"] += 1
-
-    def _rerun_instructions(self) -> None:
-        network, start_time = self._network, self._network.get_time()
-        for day in _RERUN_DAYS:
-            if day > 0:
-                network.restart_nodes(start_time + datetime.timedelta(day))
-                self._force_index_rebuild()
-            # A sending renews the claims, so most instructions skip each day but the last.
-            instructions = self._instructions + self._resendings
-            count = len(instructions) // (1 if day == _RERUN_DAYS[-1] else 3)
-            self._send_instructions(f"on day {day}", random.sample(instructions, count))
-        today = network.get_time().date()
-        row = Row(_PAYERS[0], _PAYEE, "1.00", tx_id="AFTER-UPGRADE", date=today)
-        # Release 0.1.0 recorded no ids, so its network needs this statement about any payment.
-        has_no_ids = network.get_option("genesis.toml", "version") == 1
-        options = ("--unpaid-before-upgrade",) * has_no_ids
-        [answer] = send_instruction(network, Instruction(Channel.PAY, (row,), options))
-        message = f"a new payment after the upgrade got {answer}"
-        self._findings.check_condition(answer.status is Status.SETTLED, "progress", message)
-
-    def _force_index_rebuild(self) -> None:
-        """Make the validator that the client asks first, or all of them, rebuild the id index."""
-        network, is_wiped = self._network, bool(random.randrange(2))
-        network.stop_nodes()
-        if is_wiped:
-            network.wipe_disk(MEMBERS[0])
-        for member in () if is_wiped else MEMBERS:
-            network.delete_id_index(member)
+    def _launch_network(self) -> None:
+        network = self._network
+        network.launch_members(self._random.choice([None, 30]))
+        network.add_follower()
+        self._scenario.prepare_members(network)
+        network.node_programs = dict.fromkeys(network.nodes, self._old_program)
         network.start_nodes()
+        network.open_account("payer", MEMBERS[0], 10**8)
+        for account in ("payee", "file-payee"):
+            network.open_account(account, MEMBERS[1], 0)
+        network.create_client(MEMBERS[0], "files", "submit,read-own")
+        self._old_results = self._send_single_payment()
 
-    def _send_instructions(self, phase: str, instructions: list[tuple[str, Instruction]]) -> None:
-        with (
-            ThreadPoolExecutor(_CONCURRENT_COMMANDS) as executor,
-            (self._network.directory / "answers.log").open("a") as log,
-        ):
-            results = executor.map(lambda i: send_instruction(self._network, i[1]), instructions)
-            for (name, instruction), answers in zip(instructions, results, strict=True):
-                self._findings.counts["reruns"] += 1
-                print(phase, name, answers[0].status, repr(answers[0].reason), sep="\t", file=log)
-                for row, answer in zip(instruction.rows, answers, strict=True):
-                    self._answers[row.amount].append((f"{name} {phase}", answer))
-                    self._findings.counts[f"rows {answer.status}"] += 1
+    def _upgrade_network(self) -> None:
+        network, half = self._network, len(MEMBERS) // 2
+        # Each release has a quorum of its own in turn, and in between neither has one.
+        self._roll_nodes([*MEMBERS[:half], FOLLOWER], self._new_program)
+        self._inject_faults()
+        self._roll_nodes([MEMBERS[0], FOLLOWER], self._old_program, signal.SIGKILL)
+        self._roll_nodes([MEMBERS[1]], self._old_program)
+        self._roll_nodes(self._random.sample(MEMBERS, len(MEMBERS)), self._new_program)
 
-    def _count_payments(self) -> collections.Counter[str]:
-        """Return the number of settled payments by amount."""
-        lines = self._network.require_success("log", "--transactions", "--json").splitlines()
-        return collections.Counter(
-            transaction["amount"]
-            for line in lines
-            for transaction in json.loads(line)["transactions"]
-            if (transaction["operation"], transaction["outcome"]) == ("pay", "settled")
+        network.program = self._new_program
+        for gateways in self._gateways.values():
+            for port in gateways.ports:
+                gateways.kill_instances(port)
+                gateways.start_instances()
+                self._wait_for_payments()
+        self._activate_protocol()
+        self._inject_faults()
+
+    def _inject_faults(self) -> None:
+        for _ in range(self._scenario.phase_count // 2):
+            inject_fault(self._network, self._random, self._scenario, self._findings)
+            self._network.wait_until_ready()
+
+    def _roll_nodes(
+        self, nodes: list[str], program: Path, stop_signal: signal.Signals = signal.SIGTERM
+    ) -> None:
+        network = self._network
+        for node in nodes:
+            print(f"{time.strftime('%X')} {stop_signal.name} {node}, start {program}", flush=True)
+            if node != FOLLOWER:
+                self._wait_until_stop_is_safe(node)
+            exit_code = network.stop_node(node, stop_signal)
+            if exit_code != (0 if stop_signal is signal.SIGTERM else -stop_signal):
+                raise RuntimeError(f"{node} exited with {exit_code} after {stop_signal.name}")
+            self._wait_for_payments()
+            options = "--threads=2", "--genesis=genesis.toml", node
+            network.run_command("audit", *options, program=str(program)).check_returncode()
+            network.node_programs[node] = program
+            network.start_node(node)
+            network.wait_until_ready()
+            self._wait_for_payments()
+            status = json.loads(network.read_operator_page(node, "status"))
+            is_intact = all(finding["code"] != "damaged_data" for finding in status["findings"])
+            message = f"{node} reports {status['findings']} with {program}"
+            self._findings.check_condition(is_intact, "upgrade", message)
+            self._findings.counts["restarts with another release"] += 1
+
+    def _wait_until_stop_is_safe(self, node: str) -> None:
+        command = "status", "--dir", node, "--check-stop"
+        program = str(self._network.node_programs[node])
+        wait_until(
+            f"{node} can stop",
+            lambda: self._network.run_command(*command, program=program).returncode == 0,
         )
 
-    def _compare_answers(self) -> None:
-        counts, check_condition = self._count_payments(), self._findings.check_condition
-        balance = json.loads(self._network.require_success("balance", _PAYEE, "--json"))["balance"]
-        total = sum(map(Decimal, counts.elements()))
-        check_condition(Decimal(balance) == total, "amount", f"{balance} is not the log's {total}")
-        unknown_amounts = counts.keys() - self._answers.keys() - {"1.00"}
-        check_condition(not unknown_amounts, "amount", f"no row has {unknown_amounts}")
-        for amount, answers in self._answers.items():
-            runs = [run for run, answer in answers if answer.status is Status.SETTLED]
-            message = f"{amount} was paid {counts[amount]} times, and is ACSC in {runs[:3]}"
-            check_condition(counts[amount] <= 1, "at most once", message)
-            false_status = Status.REJECTED if counts[amount] else Status.SETTLED
-            for run, answer in answers:
-                message = f"{run}: {amount} was paid {counts[amount]} times: {answer.reason}"
-                check_condition(answer.status is not false_status, f"true {false_status}", message)
+    def _activate_protocol(self) -> None:
+        """Activate the new release's version while the follower still runs the old release."""
+        network, count = self._network, len(MEMBERS)
+        pattern = rf"{count} of {count} validators are ready for protocol version (\d+)"
+
+        def list_ready_versions() -> list[str]:
+            return re.findall(pattern, network.run_command("change", "list").stdout)
+
+        wait_until("every validator is ready for a new protocol version", list_ready_versions)
+        version = list_ready_versions()[0]
+        print(f"{time.strftime('%X')} activate protocol version {version}", flush=True)
+        with contextlib.ExitStack() as stack:
+            follower = network.processes.pop(FOLLOWER)
+            stack.callback(follower.kill)
+            network.make_change(f"--protocol-version={version}")
+            follower.wait(_EXIT_TIMEOUT_S)
+        client = network.run_command("balance", "payer", program=str(self._old_program))
+        follower_log = (network.directory / f"{FOLLOWER}.log").read_text()
+        for exit_code, output in [
+            (follower.returncode, follower_log),
+            (client.returncode, client.stderr),
+        ]:
+            is_refused = exit_code != 0 and f"requires protocol {version}" in output
+            message = f"an outdated program exited with {exit_code}: {output[-500:]}"
+            self._findings.check_condition(is_refused, "upgrade", message)
+        network.node_programs[FOLLOWER] = self._new_program
+        network.start_node(FOLLOWER)
+        network.wait_until_ready()
+        self._wait_for_payments()
+
+    @contextlib.contextmanager
+    def _run_file_payments(self) -> Iterator[None]:
+        """Pay new files, and after each one rerun an earlier one."""
+        has_ended = threading.Event()
+
+        def pay_files() -> None:
+            while not has_ended.wait(0.2):
+                self._pay_file(self._file_count)
+                self._file_count += 1
+                self._pay_file(self._random.randrange(self._file_count))
+
+        rows = "payer,file-payee,1.00\n" * _FILE_ROW_COUNT
+        (self._network.directory / "payments.csv").write_text(f"payer,payee,amount\n{rows}")
+        with ThreadPoolExecutor(1) as executor:
+            self._file_task = executor.submit(pay_files)
+            try:
+                yield
+            finally:
+                has_ended.set()
+        self._file_task.result()
+
+    def _pay_file(self, index: int) -> None:
+        def try_file() -> bool:
+            command = "pay-file", "payments.csv", f"--batch-id=FILE-{index}"
+            result = self._network.run_command(*command, client=_FILE_CLIENT)
+            self._findings.counts[f"runs of files with exit code {result.returncode}"] += 1
+            is_true = result.returncode in (0, _EXIT_UNKNOWN)
+            self._findings.check_condition(is_true, "file status", str(result))
+            return result.returncode != _EXIT_UNKNOWN
+
+        wait_until(f"file {index} has a final status", try_file)
+
+    def _wait_for_payments(self) -> None:
+        """Wait until a file that starts after this call has settled."""
+        expected_count = self._file_count + 2
+        wait_until(
+            "a file settles", lambda: self._file_task.done() or self._file_count >= expected_count
+        )
+        if self._file_task.done():
+            self._file_task.result()
+
+    def _send_single_payment(self) -> tuple[str, str]:
+        """Return the verified content of the payment's receipt, and the payee's balance."""
+        run_command, path = self._network.require_success, f"{time.monotonic_ns()}.receipt"
+        run_command("pay", "--from=payer", "--to=payee", "--amount=12.50", "--reference=INV-1")
+        run_command("lookup", f"--member={MEMBERS[0]}", "--reference=INV-1", "--receipt", path)
+        receipt = run_command("verify", "--genesis=genesis.toml", path)
+        return receipt, self._read_balance("payee")
+
+    def _read_balance(self, account: str) -> str:
+        output = self._network.require_success("balance", account, "--json")
+        return str(json.loads(output)["balance"])
+
+    def _check_old_results(self) -> None:
+        for index in range(self._file_count):
+            self._pay_file(index)
+        for actual, expected in [
+            (self._send_single_payment(), self._old_results),
+            (Decimal(self._read_balance("file-payee")), self._file_count * _FILE_TOTAL),
+        ]:
+            message = f"the reruns after the upgrade resulted in {actual}, expected {expected}"
+            self._findings.check_condition(actual == expected, "at most once", message)

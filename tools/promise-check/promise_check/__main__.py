@@ -51,6 +51,9 @@ def _run_campaign(arguments: argparse.Namespace) -> bool:
         for seed in arguments.seeds
         for specification in arguments.scenarios
     ]
+    if arguments.bulk_loss_percent:
+        for scenario in scenarios:
+            scenario.add_bulk_loss(arguments.bulk_loss_percent)
     options = CampaignOptions(arguments.binaries, arguments.background_rate, arguments.rate)
     root = Path(tempfile.mkdtemp(prefix="promise-check-", dir=arguments.dir)).resolve()
     port_count = PORTS_PER_VALIDATOR * max(scenario.validator_count for scenario in scenarios)
@@ -116,6 +119,9 @@ def _build_parser() -> argparse.ArgumentParser:
     campaign.add_argument("--dir", type=Path, help="where failed scenarios stay")
     campaign.add_argument("--base-port", type=int, default=24_000)
     campaign.add_argument("--background-rate", type=float, default=500, help="payments per second")
+    campaign.add_argument(
+        "--bulk-loss-percent", type=float, help="drop bulk and client packets; needs root"
+    )
     for command in (record, campaign):
         command.add_argument(
             "--binaries",

@@ -17,9 +17,10 @@ from typing import Any
 
 from .check import check_record
 from .history import Findings
+from .packet_loss import LossRule, LossyLoopback
 from .record import Expectations, RecordWriter, ValidatorReport, read_record
 from .recorder import RecorderOptions, record_clients
-from .scenarios import Scenario
+from .scenarios import PacketLoss, Scenario
 
 RECORD_FILE_NAME = "record.jsonl.gz"
 PORTS_PER_VALIDATOR = 4
@@ -74,6 +75,7 @@ def run_scenario(
 ) -> Findings:
     """Run `scenario` in the new `directory`, which keeps its workload, record, logs and disks."""
     directory.mkdir(parents=True)
+    loopback = LossyLoopback() if scenario.losses else None
     benchmark = options.binary_directory / "vatrena-bench"
     program = options.binary_directory / "vatrena"
     workload_path, hosts_path = directory / "workload.toml", directory / "hosts.txt"
@@ -96,13 +98,14 @@ def run_scenario(
     ]
     end_s = start_s + scenario.duration_s
     monitor = _StatusMonitor(base_port, scenario.validator_count)
-    with subprocess.Popen(host_command) as host, ThreadPoolExecutor(1) as executor:
+    with subprocess.Popen(host_command) as host, ThreadPoolExecutor(2) as executor:
         monitor.start()
         # The host would stop its validators soon after the load, so it is suspended from the end
         # of the load until the recorder has finished.
         suspension = threading.Timer(end_s - time.time(), host.send_signal, [signal.SIGSTOP])
         suspension.start()
         damage = executor.submit(_apply_damages, scenario, directory, start_s)
+        loss = executor.submit(_apply_losses, scenario, loopback, base_port, start_s)
         try:
             rate = options.recorded_rate
             record_clients(
@@ -116,6 +119,7 @@ def run_scenario(
             suspension.cancel()
             host.send_signal(signal.SIGCONT)
     damage.result()
+    drop_count = loss.result()
     if host.returncode != 0:
         raise RuntimeError(f"vatrena-bench host exited with {host.returncode}")
 
@@ -135,7 +139,9 @@ def run_scenario(
     message = f"the log has {epoch_count} epochs, expected {expected_count}"
     findings.check_condition(epoch_count == expected_count, "progress", message)
     findings.check_condition(findings.counts["denied calls"] > 0, "coverage", "no call was denied")
-    findings.counts["faults"] = len(scenario.faults)
+    findings.check_condition(drop_count > 0 or not loopback, "coverage", "no packet was dropped")
+    findings.counts["faults"] = len(scenario.faults) + len(scenario.losses)
+    findings.counts["dropped packets"] = drop_count
     findings.counts["lies"] = sum(sum(e["lie_counts"].values()) for e in result["validators"])
     return findings
 
@@ -146,6 +152,25 @@ def _apply_damages(scenario: Scenario, directory: Path, start_s: int) -> None:
         changes = damage_files(directory / f"validator-{validator}" / "data", scenario.random)
         with (directory / f"validator-{validator}.log").open("a") as log:
             log.writelines(f"promise-check: {change}\n" for change in changes)
+
+
+def _apply_losses(
+    scenario: Scenario, loopback: LossyLoopback | None, base_port: int, start_s: int
+) -> int:
+    """Return the number of dropped packets."""
+    if loopback is None:
+        return 0
+
+    def build_rule(loss: PacketLoss) -> LossRule:
+        bases = (base_port + PORTS_PER_VALIDATOR * validator for validator in loss.validators)
+        ports = tuple(base + offset for base in bases for offset in loss.port_offsets)
+        return LossRule(ports, loss.percent, loss.directions)
+
+    for time_s in sorted(item for loss in scenario.losses for item in (loss.start_s, loss.end_s)):
+        time.sleep(max(0, start_s + time_s - time.time()))
+        active = (loss for loss in scenario.losses if loss.start_s <= time_s < loss.end_s)
+        loopback.replace_rules(list(map(build_rule, active)))
+    return loopback.read_drop_count()
 
 
 def _inspect_validator(

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from .damage import Damage, damage_random_files, delete_derived_files
+from .packet_loss import API_PORT_OFFSET, BULK_PORT_OFFSET, CONTROL_PORT_OFFSET
 
 _BEHAVIORS = [
     "equivocate",
@@ -40,6 +41,18 @@ Target = list[int] | str
 Table = dict[str, object]
 
 
+@dataclass(frozen=True)
+class PacketLoss:
+    """Applies to the connections that `validators` have accepted on the ports at `port_offsets`."""
+
+    start_s: float
+    end_s: float
+    validators: list[int]
+    port_offsets: tuple[int, ...]
+    percent: float
+    directions: tuple[str, ...] = ("sport", "dport")
+
+
 @dataclass
 class Scenario:
     family: str
@@ -50,6 +63,7 @@ class Scenario:
     faults: list[Table] = field(default_factory=list)
     damages: list[tuple[float, int, Damage]] = field(default_factory=list)
     """The times at which a stopped validator's files are damaged, its index, and how."""
+    losses: list[PacketLoss] = field(default_factory=list)
     has_stable_view: bool = False
     exceeds_delta: bool = False
     change_times_s: list[float] = field(default_factory=list)
@@ -79,6 +93,11 @@ class Scenario:
 
     def add_byzantine_fault(self, target: Target, at_s: float, behavior: str) -> None:
         self.add_fault("byzantine", target, at_s, self.duration_s, behavior=behavior)
+
+    def add_bulk_loss(self, percent: float) -> None:
+        """Drop bulk and client packets until the last fault, which makes no validator faulty."""
+        offsets = BULK_PORT_OFFSET, API_PORT_OFFSET
+        self.losses.append(PacketLoss(0, self.last_fault_s, self.validators, offsets, percent))
 
     def crash_all(self, at_s: float) -> float:
         """Kill all validators at once, and restart them within a second of each other."""
@@ -143,6 +162,43 @@ def _schedule_asynchrony(scenario: Scenario) -> None:
         options = {"delay_ms": choose([25, 60, 200])} if kind == "slow_control" else {}
         scenario.add_fault(kind, choose(targets), time_s, uniform(0.1, 2.5), **options)
         time_s += uniform(0.2, 2.5)
+
+
+def _schedule_packet_loss(scenario: Scenario) -> None:
+    """Overlap losses on any ports, also in one direction, with crashes and pauses."""
+    uniform, choose, time_s = scenario.random.uniform, scenario.random.choice, 1.0
+    all_offsets = CONTROL_PORT_OFFSET, BULK_PORT_OFFSET, API_PORT_OFFSET
+    while time_s < scenario.last_fault_s:
+        count = scenario.random.randint(1, scenario.validator_count)
+        loss = PacketLoss(
+            start_s=time_s,
+            end_s=min(time_s + uniform(0.5, 5), scenario.last_fault_s),
+            validators=scenario.random.sample(scenario.validators, count),
+            port_offsets=choose([all_offsets, all_offsets[:1], all_offsets[:2]]),
+            percent=choose([1, 3, 10, 30, 100]),
+            directions=choose([("sport", "dport"), ("sport",), ("dport",)]),
+        )
+        scenario.losses.append(loss)
+        if scenario.random.randrange(3) == 0:
+            targets: list[Target] = ["leader", [choose(scenario.validators)]]
+            scenario.add_fault(choose(["kill", "pause"]), choose(targets), time_s, uniform(0.1, 2))
+        time_s += uniform(1, 4)
+
+
+def _schedule_bare_quorum(scenario: Scenario) -> None:
+    """Keep f validators down, while the others are killed, paused and exchanged with them."""
+    uniform, choose, time_s = scenario.random.uniform, scenario.random.choice, 1.0
+    while time_s < scenario.last_fault_s:
+        validators = scenario.random.sample(scenario.validators, scenario.validator_count)
+        down, running = validators[: scenario.fault_limit], validators[scenario.fault_limit :]
+        duration_s = uniform(4, 8)
+        for validator in down:
+            scenario.add_fault(
+                choose(["kill", "pause", "partition"]), [validator], time_s, duration_s
+            )
+        start_s = time_s + uniform(2.5, duration_s)
+        scenario.add_fault(choose(["kill", "pause"]), [choose(running)], start_s, uniform(0.1, 1))
+        time_s += duration_s + uniform(-0.5, 1)
 
 
 def _schedule_disk_losses(scenario: Scenario) -> None:
@@ -323,6 +379,8 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "smoke": _schedule_smoke,
     "crashes": _schedule_crashes,
     "asynchrony": _schedule_asynchrony,
+    "packet-loss": _schedule_packet_loss,
+    "bare-quorum": _schedule_bare_quorum,
     "disk-losses": _schedule_disk_losses,
     "damaged-files": _schedule_damaged_files,
     "deleted-files": _schedule_deleted_files,
@@ -342,6 +400,7 @@ CAMPAIGN = [
     "crashes:7",
     "outages:4",
     "asynchrony:5",
+    "bare-quorum:7",
     "disk-losses:7",
     "last-holder:5",
     "damaged-files:5",
