@@ -22,9 +22,7 @@ use vatrena_runtime::{
 use vatrena_storage::{Deferral, FinalizedLog, ResultStore, StorageError, spawn_log_server};
 use vatrena_types::{Batch, BlockHeader, Height, PeerIndex, ValidatorIndex};
 
-use crate::{
-    ExecutionContext, ExecutionQueues, Shared, signatures::SignatureChecker, state::StateInput,
-};
+use crate::{ExecutionContext, ExecutionQueues, Shared, state::StateInput, validity::Validity};
 
 /// Bounds one pass, so that a flood of messages cannot delay the node's own results.
 const MAX_INPUTS_PER_PASS: usize = 1024;
@@ -77,7 +75,7 @@ struct CertifierThread {
     local_inputs: QueueReceiver<Input>,
     state_hasher: QueueSender<StateInput>,
     server: QueueSender<(PeerIndex, Request)>,
-    checker: Arc<SignatureChecker>,
+    validity: Arc<Validity>,
 }
 
 pub fn start_threads(
@@ -86,7 +84,7 @@ pub fn start_threads(
     queues: ExecutionQueues,
     local_inputs: QueueReceiver<Input>,
     state_hasher: QueueSender<StateInput>,
-    checker: Arc<SignatureChecker>,
+    validity: Arc<Validity>,
 ) -> Result<()> {
     let mut membership = context.membership.clone();
     let config = Config::from(&*membership.take_value());
@@ -118,7 +116,7 @@ pub fn start_threads(
         local_inputs,
         state_hasher,
         server: request_sender,
-        checker,
+        validity,
     };
     context.spawn_responsive_thread("certifier", move |context| {
         let result = thread.run_loop(context);
@@ -170,7 +168,7 @@ impl CertifierThread {
                 if let Input::Peer(ExecutionInput::Signatures(sender, bytes)) = &input
                     && let Some(message) = ValidityMessage::decode(bytes)
                 {
-                    self.checker.add_message(*sender, message);
+                    self.validity.lock_tracker().add_message(*sender, message);
                 } else {
                     self.certifier.handle_input(now, input, &store)?;
                 }
@@ -184,13 +182,12 @@ impl CertifierThread {
                 self.perform_action(context, action)?;
             }
 
-            let deferral_timeout = self.checker.release_jobs();
+            self.validity.update_blocks();
 
             let timeout = self
                 .certifier
                 .get_next_deadline(now)
-                .saturating_sub(origin.elapsed())
-                .min(deferral_timeout);
+                .saturating_sub(origin.elapsed());
             if peer_input_count == MAX_INPUTS_PER_PASS {
                 continue;
             } else if peer_input_count > 0 && !self.certifier.has_uncertified_block() {

@@ -246,9 +246,9 @@ fn start_with_increments(
         assertions.receiver,
         queues.bulk.clone(),
     )?;
-    let validity = Validity::new(context, &shared, queues.control.clone());
-    let checker = Arc::new(SignatureChecker::start_threads(context, validity)?);
-    let chunks = reader::start_thread(context, &shared, checker.clone(), height + 1)?;
+    let validity = Arc::new(Validity::new(context, &shared, queues.control.clone()));
+    let checker = SignatureChecker::start_threads(context, validity.clone())?;
+    let chunks = reader::start_thread(context, &shared, checker, height + 1)?;
     let snapshots = snapshot::start_thread(context, &shared, snapshot, transaction_count)?;
     let increments = increments::start_thread(context, &shared, increment_interval_transactions)?;
     indexer::start_threads(context, &shared)?;
@@ -267,7 +267,7 @@ fn start_with_increments(
         queues,
         certifier_receiver,
         state_sender.clone(),
-        checker,
+        validity,
     )?;
     executor::start_thread(
         context,

@@ -7,7 +7,6 @@ use std::{
 
 use anyhow::{Result, ensure};
 use crossbeam_channel::{Receiver, Sender};
-use vatrena_replica::certification::validity::LARGE_BLOCK_TRANSACTION_COUNT;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::{LogError, sequence_index::IdSearch};
 use vatrena_types::{Batch, BatchId, BlockHeader, Height, Outcome, Transaction};
@@ -52,7 +51,7 @@ pub enum IdCheck {
 pub fn start_thread(
     context: &Arc<ExecutionContext>,
     shared: &Arc<Shared>,
-    checker: Arc<SignatureChecker>,
+    checker: SignatureChecker,
     first_height: Height,
 ) -> Result<Receiver<Chunk>> {
     let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_CHUNKS);
@@ -85,7 +84,7 @@ pub fn start_thread(
 
 struct Workers {
     searches: Sender<SearchRequest>,
-    checker: Arc<SignatureChecker>,
+    checker: SignatureChecker,
 }
 
 type SearchRequest = (IdSearch, Sender<IdSearch>);
@@ -156,8 +155,7 @@ fn send_block(
             }
         });
         if std::mem::take(&mut is_first_chunk) && !is_verified {
-            let is_large = !ends_block || sent_count >= LARGE_BLOCK_TRANSACTION_COUNT;
-            workers.checker.begin_block(&header, is_large);
+            workers.checker.begin_block(&header);
         }
         let signature_checks = workers.checker.start_checks(height, &batches, is_verified);
         if ends_block {

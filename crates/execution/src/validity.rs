@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -51,32 +51,24 @@ impl Validity {
         })
     }
 
-    pub fn begin_block(&self, block: &BlockHeader, is_large: bool) {
-        (self.lock_tracker()).begin_block(self.origin.elapsed(), block, is_large);
+    pub fn begin_block(&self, block: &BlockHeader) {
+        self.lock_tracker().begin_block(block);
     }
 
     pub fn finish_task(&self, height: Height, has_forgery: bool) {
-        let mut tracker = self.lock_tracker();
-        tracker.finish_task(height, has_forgery);
-        self.send_due_message(&mut tracker);
+        self.lock_tracker().finish_task(height, has_forgery);
     }
 
-    /// Returns the time after which to call it again at the latest, unless the executor finishes a block.
-    pub fn update_blocks(&self) -> Duration {
+    /// Accepts the blocks that the peers have stated, and broadcasts the own statement if it is due.
+    pub fn update_blocks(&self) {
         let log = &self.context.log;
         let progress = ValidityProgress {
             executed_height: Height(self.shared.executed_height.load(Ordering::Acquire)),
             linked_height: (log.get_block_store().get_contiguous_height())
                 .max(log.get_assembled_height()),
         };
-        let (mut tracker, now) = (self.lock_tracker(), self.origin.elapsed());
-        tracker.update_blocks(now, progress, |height| find_block_hash(log, height));
-        self.send_due_message(&mut tracker);
-        let deadline = tracker.find_deadline(progress.executed_height);
-        deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(now))
-    }
-
-    fn send_due_message(&self, tracker: &mut ValidityTracker) {
+        let mut tracker = self.lock_tracker();
+        tracker.update_blocks(progress, |height| find_block_hash(log, height));
         if let Some(payload) = tracker.poll_message(self.origin.elapsed()) {
             let heap_bytes = payload.len();
             (self.control).push_or_drop(ControlInput::BroadcastExecution(payload), heap_bytes);

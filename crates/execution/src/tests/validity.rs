@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatrena_replica::{
     certification::{
         MAX_BACKLOG_BLOCKS,
-        validity::{LARGE_BLOCK_TRANSACTION_COUNT, ValidityMessage, ValidityStatement},
+        validity::{ValidityMessage, ValidityStatement},
     },
     routing::ExecutionInput,
 };
@@ -111,10 +111,9 @@ fn late_validator_skips_the_valid_blocks_and_verifies_the_one_with_a_forgery() {
 }
 
 #[test]
-fn deferred_blocks_are_verified_if_their_statements_never_arrive() {
+fn forgeries_are_found_if_no_statement_is_usable() {
     let mut cluster = create_cluster();
-    let count = LARGE_BLOCK_TRANSACTION_COUNT as u64;
-    // Each validator defers at least one of 4 consecutive blocks.
+    let count = 2_048;
     for first_sequence in (0..4).map(|index| index * count) {
         let padding = sign_payments(&cluster, "bob", first_sequence..first_sequence + count);
         cluster.append_block(vec![(1, padding), (2, vec![create_forgery(&cluster)])]);
@@ -122,7 +121,7 @@ fn deferred_blocks_are_verified_if_their_statements_never_arrive() {
     cluster.control_filter =
         Box::new(|_, bytes| ValidityMessage::decode(&bytes).is_none().then_some(bytes));
     cluster.start_nodes(0..4);
-    // Every peer seems timely, but no node has the header of these statements.
+    // No node has the header of these statements.
     let statement = ValidityStatement {
         last_height: Height::MAX,
         ..ValidityMessage::decode(&sign_lie(&cluster, 0))

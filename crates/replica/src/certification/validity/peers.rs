@@ -58,26 +58,8 @@ impl PeerStatements {
 
     pub fn remove_statements_below(&mut self, height: Height) {
         for entries in &mut self.entries {
-            // The newest one tells whether the peer is timely.
-            while entries.len() > 1 && entries[0].statement.last_height < height {
-                entries.remove(0);
-            }
+            entries.retain(|entry| entry.statement.last_height >= height);
         }
-    }
-
-    /// The statement may be unchecked.
-    pub fn find_newest_statement(&self, peer: ValidatorIndex) -> Option<&ValidityStatement> {
-        Some(&self.entries[peer].last()?.statement)
-    }
-
-    /// Returns whether `peer` has a statement, checked or not, that [`Self::confirm_block`] would consider.
-    pub fn has_statement(
-        &self,
-        peer: ValidatorIndex,
-        height: Height,
-        linked_height: Height,
-    ) -> bool {
-        (self.entries[peer].iter()).any(|entry| entry.is_usable(height, linked_height))
     }
 
     /// Returns whether q checked statements include the block that the own log has at `height`. That log has every

@@ -42,14 +42,13 @@ impl Chain {
     fn update_tracker(
         &self,
         tracker: &mut ValidityTracker,
-        now: Duration,
         (executed_height, linked_height): (u64, u64),
     ) {
         let progress = ValidityProgress {
             executed_height: Height(executed_height),
             linked_height: Height(linked_height),
         };
-        tracker.update_blocks(now, progress, |height| {
+        tracker.update_blocks(progress, |height| {
             Some(self.get_header(height.0).get_hash())
         });
     }
@@ -57,9 +56,9 @@ impl Chain {
     /// Returns whether `tracker`, which has all headers, skips the first block.
     fn skips_first_block(&self, tracker: &mut ValidityTracker) -> bool {
         if !tracker.pending_blocks.contains_key(&Height(1)) {
-            tracker.begin_block(Duration::ZERO, self.get_header(1), false);
+            tracker.begin_block(self.get_header(1));
         }
-        self.update_tracker(tracker, Duration::ZERO, (0, self.0.len() as u64 - 1));
+        self.update_tracker(tracker, (0, self.0.len() as u64 - 1));
         tracker.is_known_valid(Height(1))
     }
 }
@@ -173,20 +172,20 @@ fn statement_counts_once_its_header_is_stored_although_newer_ones_keep_arriving(
     let network = TestNetwork::new(3);
     let chain = Chain::new(&network, 30);
     let mut tracker = ValidityTracker::new(Some(&network.signers[0]));
-    tracker.begin_block(Duration::ZERO, chain.get_header(1), false);
+    tracker.begin_block(chain.get_header(1));
     for last_height in 10..30 {
         let statement = chain.create_statement(1, last_height);
         add_statements(&mut tracker, &network.signers[1..], &statement);
     }
     let is_skipped = [9, 10].map(|linked_height| {
-        chain.update_tracker(&mut tracker, Duration::ZERO, (0, linked_height));
+        chain.update_tracker(&mut tracker, (0, linked_height));
         tracker.is_known_valid(Height(1))
     });
     assert_eq!(is_skipped, [false, true]);
 }
 
 #[test]
-fn current_validator_verifies_a_block_that_it_has_not_deferred() {
+fn current_validator_verifies_a_block_that_a_quorum_has_stated() {
     let network = TestNetwork::new(3);
     let chain = Chain::new(&network, 3);
     let mut tracker = ValidityTracker::new(Some(&network.signers[0]));
@@ -195,9 +194,9 @@ fn current_validator_verifies_a_block_that_it_has_not_deferred() {
         &network.signers,
         &chain.create_statement(1, 1),
     );
-    tracker.begin_block(Duration::ZERO, chain.get_header(1), false);
+    tracker.begin_block(chain.get_header(1));
     let is_skipped = [1, 2, 3].map(|linked_height| {
-        chain.update_tracker(&mut tracker, Duration::ZERO, (0, linked_height));
+        chain.update_tracker(&mut tracker, (0, linked_height));
         tracker.is_known_valid(Height(1))
     });
     assert_eq!(is_skipped, [false, false, true]);
@@ -209,7 +208,7 @@ fn own_statement_excludes_a_block_with_a_forgery_or_an_unfinished_task() {
     let chain = Chain::new(&network, 4);
     let mut tracker = ValidityTracker::new(Some(&network.signers[0]));
     for height in [1, 2, 3, 4].map(Height) {
-        tracker.begin_block(Duration::ZERO, chain.get_header(height.0), true);
+        tracker.begin_block(chain.get_header(height.0));
         tracker.add_task(height);
         tracker.finish_task(height, height == 2);
         if height != 3 {
@@ -222,8 +221,8 @@ fn own_statement_excludes_a_block_with_a_forgery_or_an_unfinished_task() {
         ..chain.create_statement(1, 4)
     };
     assert_eq!(message.unwrap().statement, expected);
-    assert!(tracker.poll_message(REPEAT_INTERVAL / 2).is_none());
-    assert!(tracker.poll_message(REPEAT_INTERVAL).is_some());
+    assert!(tracker.poll_message(STATEMENT_INTERVAL / 2).is_none());
+    assert!(tracker.poll_message(STATEMENT_INTERVAL).is_some());
 }
 
 #[test]
@@ -247,128 +246,41 @@ fn statement_includes_only_the_added_blocks_also_after_its_list_has_overflowed()
     }
 }
 
-/// Validators that read each block at the same time, and verify it at once unless they defer it.
-struct Simulation {
-    network: TestNetwork,
-    chain: Chain,
-    /// Of the first validators. The others are faulty.
-    trackers: Vec<ValidityTracker>,
-    verified_counts: Vec<u64>,
-    timeout_count: usize,
-}
-
-impl Simulation {
-    fn new(validator_count: usize, correct_count: usize, block_count: u64) -> Self {
-        let network = TestNetwork::new(validator_count);
-        let signers = network.signers[..correct_count].iter();
-        Self {
-            chain: Chain::new(&network, block_count),
-            trackers: signers.map(Some).map(ValidityTracker::new).collect(),
-            verified_counts: vec![0; correct_count],
-            timeout_count: 0,
-            network,
-        }
-    }
-
-    fn broadcast_lie(&mut self, statement: &ValidityStatement) {
-        let faulty_signers = self.network.signers[self.trackers.len()..].to_vec();
-        for signer in &faulty_signers {
-            self.broadcast_message(signer.get_index(), &statement.sign_message(signer));
-        }
-    }
-
-    fn broadcast_message(&mut self, sender: ValidatorIndex, bytes: &[u8]) {
-        for tracker in &mut self.trackers {
-            tracker.add_message(sender, ValidityMessage::decode(bytes).unwrap());
-        }
-    }
-
-    /// Returns how many validators have verified the block.
-    fn run_block(&mut self, height: u64, has_forgery: bool) -> usize {
-        let start = BLOCK_INTERVAL * height as u32;
-        for tracker in &mut self.trackers {
-            tracker.begin_block(start, self.chain.get_header(height), true);
-        }
-        let mut waiting_indexes = Vec::from_iter(0..self.trackers.len());
-        let mut verifier_count = 0;
-        for now in [start, start, start + DEFERRAL_TIMEOUT] {
-            self.timeout_count += usize::from(now > start && !waiting_indexes.is_empty());
-            let mut messages = Vec::new();
-            waiting_indexes.retain(|&index| {
-                let tracker = &mut self.trackers[index];
-                (self.chain).update_tracker(tracker, now, (height - 1, height));
-                if tracker.is_deferred(Height(height)) {
-                    return true;
-                }
-                if !tracker.is_known_valid(Height(height)) {
-                    tracker.finish_task(Height(height), has_forgery);
-                    self.verified_counts[index] += 1;
-                    verifier_count += 1;
-                }
-                messages.extend(tracker.poll_message(now).map(|bytes| (index, bytes)));
-                false
-            });
-            for (index, bytes) in messages {
-                self.broadcast_message(self.network.signers[index].get_index(), &bytes);
-            }
-        }
-        assert_eq!(waiting_indexes, []);
-        verifier_count
-    }
-}
-
-#[test]
-fn healthy_validators_share_the_blocks_evenly() {
-    for (validator_count, verifier_count) in [(4, 3), (7, 4), (16, 10), (64, 37)] {
-        let block_count = 2 * validator_count as u64;
-        let mut simulation = Simulation::new(validator_count, validator_count, block_count + 1);
-        assert_eq!(simulation.run_block(1, false), validator_count);
-        for height in 2..=block_count + 1 {
-            assert_eq!(simulation.run_block(height, false), verifier_count);
-        }
-        let expected_counts = vec![1 + 2 * verifier_count as u64; validator_count];
-        assert_eq!(simulation.verified_counts, expected_counts);
-        assert_eq!(simulation.timeout_count, 0);
-    }
-}
-
-#[test]
-fn nobody_waits_while_f_validators_are_down() {
-    let mut simulation = Simulation::new(64, 33, 10);
-    for height in 1..=10 {
-        assert_eq!(simulation.run_block(height, false), 33);
-    }
-    assert_eq!(simulation.timeout_count, 0);
-}
-
 #[test]
 fn every_correct_validator_verifies_a_forgery_that_f_others_state_to_be_valid() {
-    let mut simulation = Simulation::new(16, 9, 300);
-    for height in 1..=300 {
-        simulation.broadcast_lie(&simulation.chain.create_statement(1, height));
-        let has_forgery = height % 113 == 0;
-        let verifier_count = simulation.run_block(height, has_forgery);
-        assert!(!has_forgery || verifier_count == 9);
-        let mut trackers = simulation.trackers.iter();
-        assert!(trackers.all(|tracker| tracker.is_known_valid(Height(height)) != has_forgery));
-    }
-    assert_ne!(simulation.timeout_count, 0);
-}
-
-#[test]
-fn peers_that_seem_timely_and_state_nothing_usable_cause_few_timeouts() {
-    let block_count = (PENALTY_DURATION.as_millis() / BLOCK_INTERVAL.as_millis()) as u64;
-    for states_future_height in [false, true] {
-        let mut simulation = Simulation::new(16, 9, block_count);
-        for height in 1..=block_count {
-            simulation.run_block(height, false);
-            let mut statement = simulation.chain.create_statement(1, height);
-            if states_future_height {
-                statement.last_height = Height::MAX;
+    const BLOCK_COUNT: u64 = 300;
+    let network = TestNetwork::new(16);
+    let (chain, (correct, faulty)) = (
+        Chain::new(&network, BLOCK_COUNT),
+        network.signers.split_at(9),
+    );
+    let mut trackers = Vec::from_iter(correct.iter().map(Some).map(ValidityTracker::new));
+    let lie = chain.create_statement(1, BLOCK_COUNT);
+    (trackers.iter_mut()).for_each(|tracker| add_statements(tracker, faulty, &lie));
+    for height in 1..=BLOCK_COUNT {
+        let (has_forgery, mut verifier_count) = (height % 113 == 0, 0);
+        // Each validator lags, and has the statements of all that have read the block before it.
+        for (index, signer) in correct.iter().enumerate() {
+            let tracker = &mut trackers[index];
+            tracker.begin_block(chain.get_header(height));
+            chain.update_tracker(tracker, (height - 1, BLOCK_COUNT));
+            if !tracker.is_known_valid(Height(height)) {
+                tracker.finish_task(Height(height), has_forgery);
+                verifier_count += 1;
             }
-            simulation.broadcast_lie(&statement);
+            assert_eq!(tracker.is_known_valid(Height(height)), !has_forgery);
+            let bytes = tracker
+                .poll_message(STATEMENT_INTERVAL * height as u32)
+                .unwrap();
+            for tracker in &mut trackers {
+                tracker.add_message(signer.get_index(), ValidityMessage::decode(&bytes).unwrap());
+            }
         }
-        let timeout_count = simulation.timeout_count;
-        assert!((1..=10).contains(&timeout_count), "{timeout_count}");
+        let may_skip = !has_forgery && height + MIN_SKIP_LAG_BLOCKS <= BLOCK_COUNT;
+        assert_eq!(
+            verifier_count,
+            if may_skip { 2 } else { 9 },
+            "block {height}"
+        );
     }
 }
