@@ -305,6 +305,13 @@ fn list_thread_cores(usage: &ResourceUsage, plan: &Plan) -> BTreeMap<String, f64
         .collect()
 }
 
+fn list_thread_switch_rates(usage: &ResourceUsage, plan: &Plan) -> BTreeMap<String, f64> {
+    let duration_s = plan.workload.get_duration().as_secs_f64();
+    (usage.thread_switch_counts.iter())
+        .map(|(name, count)| (name.clone(), (count / duration_s).round()))
+        .collect()
+}
+
 fn build_validator_report(
     result: &ValidatorResult,
     plan: &Plan,
@@ -329,6 +336,7 @@ fn build_validator_report(
         cpu_cores: convert_to_cores(usage.cpu_seconds, plan),
         run_queue_cores: convert_to_cores(usage.run_queue_seconds, plan),
         thread_cpu_cores: list_thread_cores(usage, plan),
+        thread_switches_per_second: list_thread_switch_rates(usage, plan),
         stages_ms: StageHistograms::compute_percentiles([&observations.stages]),
         peak_rss_bytes: usage.peak_rss_bytes,
         bytes_sent: observations.bulk_bytes_sent + observations.control_bytes_sent,

@@ -101,6 +101,9 @@ pub struct ValidatorReport {
     pub cpu_cores: f64,
     pub run_queue_cores: f64,
     pub thread_cpu_cores: BTreeMap<String, f64>,
+    /// How often its threads were given a core, after a wake-up or a preemption.
+    #[serde(default)]
+    pub thread_switches_per_second: BTreeMap<String, f64>,
     pub stages_ms: BTreeMap<String, StagePercentiles>,
     pub peak_rss_bytes: u64,
     pub bytes_sent: u64,

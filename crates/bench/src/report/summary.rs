@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Report, ViewChange};
+use super::{Report, ValidatorReport, ViewChange};
 use crate::histogram::Percentiles;
 use crate::load::TailReport;
 
@@ -195,6 +195,7 @@ impl Display for Report {
         write_row("packets/s", self.format_traffic(&["control.", "bulk."]))?;
         write_row("messages/s", self.format_traffic(&["messages."]))?;
         write_row("mean cores", self.format_threads())?;
+        write_row("switches/s", self.format_switches())?;
         write_row(
             "load",
             format!(
@@ -489,19 +490,32 @@ impl Report {
         entries.collect::<Vec<_>>().join(", ")
     }
 
-    fn format_threads(&self) -> String {
-        let mut mean_cores = BTreeMap::<_, f64>::new();
-        for (name, cores) in self
-            .validators
-            .iter()
-            .flat_map(|validator| &validator.thread_cpu_cores)
-        {
-            *mean_cores.entry(name).or_default() += cores / self.validators.len() as f64;
+    /// Returns the mean of the validators for each thread name.
+    fn compute_thread_means(
+        &self,
+        get_values: fn(&ValidatorReport) -> &BTreeMap<String, f64>,
+    ) -> BTreeMap<&str, f64> {
+        let mut means = BTreeMap::<_, f64>::new();
+        for (name, value) in self.validators.iter().flat_map(get_values) {
+            *means.entry(name.as_str()).or_default() += value / self.validators.len() as f64;
         }
-        let entries = mean_cores.iter().filter(|(_, cores)| **cores >= 0.001);
-        let entries: Vec<_> = entries
-            .map(|(name, cores)| format!("{name} {cores:.3}"))
-            .collect();
-        entries.join(", ")
+        means
+    }
+
+    fn format_threads(&self) -> String {
+        let means = self.compute_thread_means(|validator| &validator.thread_cpu_cores);
+        let entries = means.iter().filter(|(_, cores)| **cores >= 0.001);
+        Vec::from_iter(entries.map(|(name, cores)| format!("{name} {cores:.3}"))).join(", ")
+    }
+
+    fn format_switches(&self) -> String {
+        let means = self.compute_thread_means(|validator| &validator.thread_switches_per_second);
+        let entries = means.iter().filter(|(_, rate)| **rate >= 50.0);
+        let entries = Vec::from_iter(entries.map(|(name, rate)| format!("{name} {rate:.0}")));
+        format!(
+            "all {:.0}; {}",
+            means.values().sum::<f64>(),
+            entries.join(", ")
+        )
     }
 }

@@ -42,6 +42,8 @@ pub struct ResourceUsage {
     pub cpu_seconds: f64,
     /// Keyed by thread name without a numeric suffix.
     pub thread_cpu_seconds: BTreeMap<String, f64>,
+    /// How often the threads were given a core, with the same keys.
+    pub thread_switch_counts: BTreeMap<String, f64>,
     /// The time for which threads were runnable but had no core. It shows an overloaded host.
     pub run_queue_seconds: f64,
     pub peak_rss_bytes: u64,
@@ -54,6 +56,9 @@ impl ResourceUsage {
         self.run_queue_seconds += other.run_queue_seconds;
         for (name, cpu_seconds) in &other.thread_cpu_seconds {
             *self.thread_cpu_seconds.entry(name.clone()).or_default() += cpu_seconds;
+        }
+        for (name, switch_count) in &other.thread_switch_counts {
+            *self.thread_switch_counts.entry(name.clone()).or_default() += switch_count;
         }
         self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
         for (&minute, &size_bytes) in &other.rss_bytes.0 {
@@ -68,6 +73,7 @@ pub struct UsageMeter {
     process_ticks: HashMap<i32, u64>,
     thread_ticks: HashMap<i32, u64>,
     thread_run_queue_ns: HashMap<i32, u64>,
+    thread_switch_counts: HashMap<i32, u64>,
 }
 
 impl UsageMeter {
@@ -92,12 +98,15 @@ impl UsageMeter {
             .peak_rss_bytes
             .max(process.status()?.vmhwm.unwrap_or(0) * 1024);
         for task in process.tasks()?.flatten() {
-            if let Ok(stat) = task.stat() {
-                let name = (stat.comm).trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
-                *usage.thread_cpu_seconds.entry(name.into()).or_default() +=
-                    take_cpu_seconds(&mut self.thread_ticks, &stat);
-            }
+            let Ok(stat) = task.stat() else {
+                continue;
+            };
+            let name = (stat.comm).trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
+            *usage.thread_cpu_seconds.entry(name.into()).or_default() +=
+                take_cpu_seconds(&mut self.thread_ticks, &stat);
             if let Ok(schedstat) = task.schedstat() {
+                *usage.thread_switch_counts.entry(name.into()).or_default() +=
+                    take_increase(&mut self.thread_switch_counts, task.tid, schedstat.pcount);
                 usage.run_queue_seconds +=
                     take_increase(&mut self.thread_run_queue_ns, task.tid, schedstat.run_delay)
                         / 1e9;
