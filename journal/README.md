@@ -138,6 +138,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [Model checking rules whose safety depends on time](model-checker.md)
 - [The simulator, and the holes that it found](simulator.md)
 - [Simulating the whole node](node-simulator.md)
+- [Why the tests take 20 minutes](test-duration.md)
 - [Known failures of other systems, and their tests here](failures-of-other-systems.md)
 - [The checks of release 0.6.0](release-0.6.0.md)
 - [The checks of release 0.7.0](release-0.7.0.md)
