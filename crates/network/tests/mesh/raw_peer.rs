@@ -23,7 +23,7 @@ pub fn create_dialer(
     config.alpn_protocols = vec![vec![b'x']; extra_name_count];
     config
         .alpn_protocols
-        .push([&protocol_name[..], &[1]].concat());
+        .push([&protocol_name[..], &[vatrena_network::TRANSPORT_VERSION]].concat());
     let preface = [&protocol_name[..], &create_key(peer).get_public_key().0].concat();
     (
         preface,
