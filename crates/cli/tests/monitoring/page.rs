@@ -17,6 +17,13 @@ const RENAMING_SCRIPT: &str = "(original => window.fetch = async (...parameters)
     return Response.json(report);
 })(window.fetch) && null";
 
+/// The number of cells of the validators' table that the right edge of its visible part crosses.
+const CUT_CELL_COUNT: &str = "[...document.querySelectorAll('#members td')].filter(cell => {
+    const [box, edge] = [cell.getBoundingClientRect(), cell.closest('.scroller').getBoundingClientRect().right];
+    return box.left < edge - 2 && box.right > edge + 2;
+}).length";
+const PROXY_ERROR_SCRIPT: &str = "(window.fetch = async () => new Response('<html>Bad Gateway</html>', { status: 502 })) && null";
+
 fn wait_for_refresh(browser: &Browser) {
     let previous = browser.read_text("#updated");
     wait_until("the page is refreshed", || {
@@ -50,6 +57,7 @@ fn page_shows_each_incident_on_a_desktop_and_on_a_phone() {
     browser.wait_for_text("#faults", "0 faulty, 3 tolerated: 3 more may fail");
 
     cluster.send_payments(100);
+    browser.wait_for_text("#throughput-detail", "Mean of 10 s, with rejected ones");
     cluster.stop_node("validator-5", Signal::TERM);
     cluster.pause_node(
         "validator-3",
@@ -101,6 +109,9 @@ fn page_shows_each_incident_on_a_desktop_and_on_a_phone() {
     browser.save_screenshot("stopped");
     browser.set_viewport(375, 1_900);
     browser.save_screenshot("phone");
+    browser.set_viewport(320, 1_900);
+    browser.save_screenshot("small-phone");
+    assert_eq!(browser.evaluate_expression(CUT_CELL_COUNT), 0);
 
     browser.evaluate_expression(RENAMING_SCRIPT);
     browser.wait_for_text("#members tr", "<b id=injected>WWW");
@@ -117,6 +128,10 @@ fn page_shows_each_incident_on_a_desktop_and_on_a_phone() {
     ] {
         assert_eq!(browser.evaluate_expression(condition), true, "{condition}");
     }
+
+    browser.evaluate_expression(PROXY_ERROR_SCRIPT);
+    browser.wait_for_text("#failure", "HTTP 502");
+    assert!(!browser.read_text("#failure").contains("<html>"));
 
     browser.set_viewport(1_140, 1_000);
     browser.open_page(&cluster, "validator-0");

@@ -170,7 +170,7 @@ fn bulk_link_that_drops_everything_is_counted_before_it_is_closed() {
 
 #[test]
 fn validators_that_recover_from_a_stall_are_not_spare() {
-    let cluster = Cluster::start_healthy(VALIDATOR_COUNT as u16);
+    let mut cluster = Cluster::start_healthy(VALIDATOR_COUNT as u16);
     let send_signal = |indexes: &[usize], signal| {
         for &index in indexes {
             cluster.processes[&get_node_name(index)].send_signal(signal);
@@ -190,4 +190,19 @@ fn validators_that_recover_from_a_stall_are_not_spare() {
             .all(|member| member.state == MemberState::Abstaining)
     });
     assert_eq!(report.tolerance.unwrap().spare_count, 0);
+
+    // The advice for the halt names the validator whose restart ends it.
+    for name in ["validator-0", "validator-1"] {
+        let report = cluster.wait_for_finding(name, Code::NoFinality, &[1, 2]);
+        let action = &report.get_finding(Code::NoFinality).unwrap().action;
+        assert!(
+            action.starts_with("Have member-3 resumed or restarted"),
+            "{action}"
+        );
+    }
+    cluster.stop_node("validator-3", Signal::KILL);
+    cluster.start_node("validator-3");
+    cluster.wait_for_report("validator-0", "the end of the halt", |report| {
+        report.verdict.is_ready()
+    });
 }

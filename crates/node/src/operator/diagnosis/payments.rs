@@ -139,10 +139,16 @@ impl Diagnosis<'_> {
         );
         match self.attach_cause(&mut finding, &FINALITY_CAUSES) {
             // The rest of the network may be finalizing.
-            Some(
-                Code::ControlHung | Code::OwnStall | Code::OwnClockOffset | Code::UpstreamsAbsent,
-            ) => {
+            Some(Code::ControlHung | Code::OwnStall | Code::OwnClockOffset) => {
                 finding.impact = Verdict::NotServing;
+            }
+            // That also holds for a node without any peer. One that reaches only a minority sees a halt.
+            Some(code @ (Code::NoQuorum | Code::UpstreamsAbsent)) => {
+                if (report.get_finding(code))
+                    .is_some_and(|cause| cause.impact == Verdict::NotServing)
+                {
+                    finding.impact = Verdict::NotServing;
+                }
             }
             Some(_) => {}
             None if report.control.is_none() => {

@@ -10,7 +10,7 @@ use crate::{
         ControlLinkReport, ControlReport, Phase, StorageFaults, TimingBounds,
         report::is_wal_blocked,
     },
-    operator::{EvidenceReport, MemberState, trends::Trends},
+    operator::{EvidenceReport, MemberState, Membership, Standing, UpstreamReport, trends::Trends},
     planned_stop::check_planned_stop,
 };
 
@@ -516,6 +516,41 @@ fn outage_names_the_validator_that_lags_or_has_no_bulk_link() {
         assert_eq!(list_findings(&mut outage)[0], "payments_not_settled bank-1");
         let finding = outage.get_finding(FindingCode::ToleranceExceeded).unwrap();
         assert!(!finding.message.contains("fork"), "{finding}");
+    }
+}
+
+#[test]
+fn node_reports_a_halt_only_if_it_has_a_peer_and_a_block() {
+    for (height, peer_count, expected) in [
+        (7, 1, Verdict::Stopped),
+        (7, 0, Verdict::NotServing),
+        (0, 1, Verdict::NotServing),
+    ] {
+        let mut report = create_report(5);
+        (report.finalized.height, report.finality_age_ms) = (Height(height), 60_000);
+        (1 + peer_count..5).for_each(|index| disconnect_peer(&mut report, index));
+        diagnose_status(&mut report);
+        assert_eq!(report.verdict, expected, "{:?}", report.findings);
+    }
+}
+
+#[test]
+fn suspended_node_reports_a_halt_if_it_reaches_only_a_minority() {
+    for (connected_count, expected) in [(1, Verdict::Stopped), (0, Verdict::NotServing)] {
+        let mut report = create_report(3);
+        (report.control, report.own_index, report.finality_age_ms) = (None, None, 60_000);
+        report.membership = Some(Membership {
+            name: "bank-3".to_owned(),
+            standing: Standing::Suspended,
+        });
+        report.upstreams = Vec::from_iter((0..3).map(|index| UpstreamReport {
+            name: format!("bank-{index}"),
+            address: String::new(),
+            is_connected: index < connected_count,
+            last_error: None,
+        }));
+        diagnose_status(&mut report);
+        assert_eq!(report.verdict, expected, "{:?}", report.findings);
     }
 }
 

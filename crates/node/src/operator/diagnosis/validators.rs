@@ -107,9 +107,28 @@ impl Diagnosis<'_> {
         let finding = Finding::new_degraded(
             Code::Abstaining,
             "These validators are reachable but do not vote yet.",
-            "Restart no other validator until this has ended. If it lasts, ask these members for their status.",
+            &self.describe_abstention_action(),
         );
         self.add_about(abstainers, finding);
+    }
+
+    /// A recovery (S4 of `docs/protocol.md`) can wait a minute for a peer that does not answer.
+    fn describe_abstention_action(&self) -> String {
+        let members = self.report.members.iter().enumerate();
+        let has_recovery = members.clone().any(|(index, member)| {
+            member.state == MemberState::Abstaining && self.report.get_faults(index).is_recovering
+        });
+        let awaited_names = Vec::from_iter(members.filter_map(|(index, member)| {
+            (!self.report.is_own_index(index) && !self.report.is_heard(index))
+                .then_some(&*member.name)
+        }));
+        match has_recovery && !awaited_names.is_empty() {
+            true => format!(
+                "Have {} resumed or restarted: a recovery from a stall can wait over a minute for a validator that does not answer. Restart none of those that wait.",
+                awaited_names.join(", ")
+            ),
+            false => "Restart no other validator until this has ended. If it lasts, ask these members for their status.".to_owned(),
+        }
     }
 
     /// The findings `slow_disk`, `state_transfer` and `incomplete_log` describe this node's own faults.
@@ -264,10 +283,21 @@ impl Diagnosis<'_> {
             );
         }
         action += " Payments resume by themselves; do not restart this node or change its data.";
+        let (impact, addition) = match present_count {
+            _ if self.report.finalized.height == 0 => (
+                Verdict::NotServing,
+                " This node has no block yet, as at the launch of a network.",
+            ),
+            1 => (
+                Verdict::NotServing,
+                " This node cannot tell whether payments settle elsewhere.",
+            ),
+            _ => (Verdict::Stopped, ""),
+        };
         let finding = Finding::new(
             Code::NoQuorum,
-            Verdict::Stopped,
-            format!("Only {message}"),
+            impact,
+            format!("Only {message}{addition}"),
             &action,
         );
         self.add_about([stopped, timed_out].concat(), finding);

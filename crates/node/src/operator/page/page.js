@@ -5,6 +5,7 @@
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 const STATUS_VERSION = 2;
+const RATE_SECONDS = 10;
 const MAX_LISTED_PARTIES = 8;
 const VERDICTS = {
   healthy: { style: "good", title: "Healthy" },
@@ -207,11 +208,14 @@ function renderFigures(report) {
   const leader = report.members[report.leader];
   setContent("leader", !isLeaderKnown ? "Unknown" : leader.state === "down" ? `None (${leader.name} is down)` : leader.name);
   setContent("leader-detail", isLeaderKnown ? view : "");
-  setContent("throughput", formatCount(report.throughput_history.at(-1) ?? 0));
-  const peak = Math.max(1, ...report.throughput_history);
+  const recentRates = report.throughput_history.slice(-RATE_SECONDS);
+  const meanRate = recentRates.reduce((sum, rate) => sum + rate, 0) / RATE_SECONDS;
+  const peak = Math.max(0, ...report.throughput_history);
+  setContent("throughput", formatCount(meanRate < 10 ? meanRate : Math.round(meanRate)));
+  setContent("throughput-detail", `Mean of ${RATE_SECONDS} s, with rejected ones. Chart: 1 min, 0 to ${formatCount(peak)}`);
   const createBar = (rate) => {
     const bar = createElement("div", "");
-    bar.style.height = `${(100 * rate) / peak}%`;
+    bar.style.height = `${(100 * rate) / Math.max(1, peak)}%`;
     return bar;
   };
   setContent("history", ...report.throughput_history.map(createBar));
@@ -323,7 +327,7 @@ function renderReport(report) {
 async function fetchReport() {
   try {
     const response = await fetch("status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (!response.ok) return `The node cannot report its status: ${(await response.text()).trim()}.`;
+    if (!response.ok) return `The request for the status failed with HTTP ${response.status}. Check the node, and any proxy in front of it.`;
     const report = await response.json();
     return report.version === STATUS_VERSION ? report : "The node runs another version now. Reload this page.";
   } catch {
