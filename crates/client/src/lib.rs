@@ -62,5 +62,5 @@ pub use vatrena_payload::{Keyring, Payload, PayloadError};
 pub use vatrena_proto::{
     self as proto, Credential, CredentialCertificate, CredentialError, Grant, LogContent,
     MAX_ACCOUNT_MEMBER_NAMES, MAX_READ_QUEUE_DELAY, Scope, compute_revocation_delay,
-    get_lease_duration, get_max_state_age_ms, get_revocation_delay, transport,
+    get_lease_duration, get_max_state_age_ms, get_revocation_delay, host_check, transport,
 };

@@ -22,6 +22,9 @@ pub struct GatewayConfig {
     pub listen: SocketAddr,
     /// If set, `/ready` and `/metrics` are also served here, without TLS.
     pub operator_listen: Option<SocketAddr>,
+    /// The names, besides IP addresses and `localhost`, under which `operator_listen` answers.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub operator_hosts: Vec<String>,
     /// The server's certificate chain and its private key, in PEM.
     pub certificate_file: PathBuf,
     pub key_file: PathBuf,
@@ -44,6 +47,7 @@ impl Default for GatewayConfig {
             client_config: "client.toml".into(),
             listen: (Ipv4Addr::LOCALHOST, DEFAULT_PORT).into(),
             operator_listen: None,
+            operator_hosts: Vec::new(),
             certificate_file: "server.pem".into(),
             key_file: "server.key".into(),
             client_ca_file: "client-ca.pem".into(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hyper::service::service_fn;
+use hyper::{Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
@@ -16,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
+use vatrena_client::host_check::check_operator_host;
 
 use crate::routes::{Audience, refuse_certificate};
 use crate::tls::{HubAcceptor, HubCertificate};
@@ -194,6 +196,13 @@ async fn serve_http(
             .map_or(Ok(()), HubCertificate::check_validity)
             .inspect_err(|_| certificate_refused.notify_one());
         async move {
+            if audience == Audience::Operator
+                && let Err(text) = check_operator_host(&request, &gateway.config.operator_hosts)
+            {
+                let mut response = Response::new(text.into());
+                *response.status_mut() = StatusCode::MISDIRECTED_REQUEST;
+                return Ok(response);
+            }
             Ok::<_, Infallible>(match validity {
                 Ok(()) => gateway.handle_request(request, audience).await,
                 Err(error) => refuse_certificate(request, &error),

@@ -30,6 +30,9 @@ pub struct NodeConfig {
     pub api_listen: SocketAddr,
     /// Status, metrics and health checks, without authentication.
     pub operator_listen: SocketAddr,
+    /// The names, besides IP addresses and `localhost`, under which `operator_listen` answers.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub operator_hosts: Vec<String>,
     /// The rate of the link to the other validators, in each direction.
     /// A file must state it: a missing key reads as 0, which is invalid.
     #[serde(default)]
@@ -105,6 +108,7 @@ impl Default for NodeConfig {
             bulk_listen: ([0, 0, 0, 0], 7401).into(),
             api_listen: ([0, 0, 0, 0], 7402).into(),
             operator_listen: ([127, 0, 0, 1], 7403).into(),
+            operator_hosts: Vec::new(),
             bulk_mbit_s: Self::LOOPBACK_MBIT_S,
             batch_interval_ms: None,
             batch_total_wait_ms: 500,

@@ -5,6 +5,7 @@ mod call_stream;
 mod credential;
 mod feed_proofs;
 mod freshness;
+pub mod host_check;
 mod messages;
 pub mod transport;
 

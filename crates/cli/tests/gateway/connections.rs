@@ -110,3 +110,19 @@ fn a_stalled_upload_may_be_resent_and_every_form_of_a_probe_is_answered() {
     }
     assert_eq!(status_line, "HTTP/1.1 503");
 }
+
+#[test]
+fn metrics_are_not_served_under_an_unknown_host_name() {
+    let devnet = start_devnet();
+    let config: toml::Table = devnet.read_file("gateway-0/gateway.toml").parse().unwrap();
+    for (host, expected) in [
+        ("localhost", "HTTP/1.0 200"),
+        ("other.example", "HTTP/1.0 421"),
+    ] {
+        let mut stream = TcpStream::connect(config["operator_listen"].as_str().unwrap()).unwrap();
+        write!(stream, "GET /metrics HTTP/1.0\r\nHost: {host}\r\n\r\n").unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).unwrap();
+        assert!(answer.starts_with(expected), "{host}: {answer}");
+    }
+}

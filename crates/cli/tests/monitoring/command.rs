@@ -110,3 +110,24 @@ fn payments_of_a_log_that_is_dated_ahead_count_as_throughput() {
         finality_count.is_some()
     });
 }
+
+#[test]
+fn status_is_served_only_under_known_host_names() {
+    let mut cluster = Cluster::create_monitored(1, crate::network::DELTA_MS);
+    cluster.edit_config("validator-0", |config| {
+        config.operator_hosts = vec!["node.example".to_owned()]
+    });
+    cluster.start_validators();
+    cluster.wait_until_healthy();
+    let address = cluster.read_config("validator-0").operator_listen;
+    for (path, host, expected) in [
+        ("/status", "node.example:7403", 200),
+        ("/status", "other.example", 421),
+        ("/metrics", "other.example", 421),
+        ("/health", "other.example", 200),
+    ] {
+        let request = crate::network::create_agent().get(format!("http://{address}{path}"));
+        let response = request.header("Host", host).call().unwrap();
+        assert_eq!(response.status(), expected, "{host}{path}");
+    }
+}

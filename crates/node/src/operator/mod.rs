@@ -24,12 +24,14 @@ use std::sync::{Arc, Weak};
 use anyhow::{Context as _, Result};
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{Request, State},
     http::{StatusCode, header},
+    middleware::map_request_with_state,
     response::{IntoResponse, Response},
     routing::{MethodRouter, get},
 };
 use tokio::time::MissedTickBehavior;
+use vatrena_proto::host_check::check_operator_host;
 
 pub(crate) use self::collector::{OperatorContext, StatusCollector};
 pub(crate) use self::control_probe::ProbeResult;
@@ -56,6 +58,9 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<Weak<Status
         .with_context(|| format!("cannot listen on operator_listen {address}"))?;
     let collector = Arc::new(StatusCollector::new(context.clone())?);
     let weak_collector = Arc::downgrade(&collector);
+    let host_names: Arc<[String]> = context.config.operator_hosts.clone().into();
+    let router =
+        build_router(collector.clone()).layer(map_request_with_state(host_names, check_host));
     let link_budget = context.link_budget.clone();
     context
         .supervisor
@@ -66,7 +71,7 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<Weak<Status
             let result = runtime.block_on(async {
                 let listener = tokio::net::TcpListener::from_std(listener)?;
                 tokio::select! {
-                    () = server::serve_connections(listener, build_router(collector.clone()), &link_budget) => {}
+                    () = server::serve_connections(listener, router, &link_budget) => {}
                     () = sample_periodically(&collector) => {}
                     () = collector.probe_silent_peers() => {}
                     () = collector.probe_suspended_members() => {}
@@ -113,6 +118,15 @@ fn build_router(collector: Arc<StatusCollector>) -> Router {
         .route("/health", get(get_health).options(get_health))
         .route("/ready", get(get_readiness).options(get_readiness))
         .with_state(collector)
+}
+
+async fn check_host(
+    State(names): State<Arc<[String]>>,
+    request: Request,
+) -> HandlerResult<Request> {
+    check_operator_host(&request, &names)
+        .map_err(|text| (StatusCode::MISDIRECTED_REQUEST, text.to_owned()))?;
+    Ok(request)
 }
 
 fn serve_file(

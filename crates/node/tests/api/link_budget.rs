@@ -106,7 +106,7 @@ async fn operator_port_stays_within_the_link_rate() {
     let (mut received, started_at) = (Vec::new(), Instant::now());
     while received.len() < 200_000 {
         let mut stream = TcpStream::connect(address).await.unwrap();
-        let request = b"GET /page.js HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n";
+        let request = b"GET /page.js HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
         stream.write_all(request).await.unwrap();
         stream.read_to_end(&mut received).await.unwrap();
     }
