@@ -132,6 +132,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [Planned stops, and what a change still costs](planned-stops.md)
 - [Faults of the clients and the status that had one cause each](client-and-operator-faults.md)
 - [Monitoring that is right during an incident](monitoring.md)
+- [One rule for how many more may fail](spare-count.md)
 
 ## Verification
 

@@ -142,7 +142,7 @@ impl Diagnosis<'_> {
             Some(Code::ControlHung | Code::OwnStall | Code::OwnClockOffset) => {
                 finding.impact = Verdict::NotServing;
             }
-            // That also holds for a node without any peer. One that reaches only a minority sees a halt.
+            // That also holds for a node that is cut off. One that reaches only a minority sees a halt.
             Some(code @ (Code::NoQuorum | Code::UpstreamsAbsent)) => {
                 if (report.get_finding(code))
                     .is_some_and(|cause| cause.impact == Verdict::NotServing)

@@ -520,15 +520,19 @@ fn outage_names_the_validator_that_lags_or_has_no_bulk_link() {
 }
 
 #[test]
-fn node_reports_a_halt_only_if_it_has_a_peer_and_a_block() {
-    for (height, peer_count, expected) in [
-        (7, 1, Verdict::Stopped),
-        (7, 0, Verdict::NotServing),
-        (0, 1, Verdict::NotServing),
+fn node_that_is_cut_off_or_has_no_block_reports_no_halt() {
+    for (height, peer_count, has_timed_out, expected) in [
+        (7, 1, true, Verdict::Stopped),
+        (7, 0, false, Verdict::Stopped),
+        (7, 0, true, Verdict::NotServing),
+        (0, 1, false, Verdict::NotServing),
     ] {
         let mut report = create_report(5);
         (report.finalized.height, report.finality_age_ms) = (Height(height), 60_000);
-        (1 + peer_count..5).for_each(|index| disconnect_peer(&mut report, index));
+        for index in 1 + peer_count..5 {
+            disconnect_peer(&mut report, index);
+            report.control.as_mut().unwrap().links[index].has_timed_out = has_timed_out;
+        }
         diagnose_status(&mut report);
         assert_eq!(report.verdict, expected, "{:?}", report.findings);
     }

@@ -288,7 +288,8 @@ impl Diagnosis<'_> {
                 Verdict::NotServing,
                 " This node has no block yet, as at the launch of a network.",
             ),
-            1 => (
+            // Closed and refused connections show that peers have stopped, whereas timeouts fit a failed link too.
+            1 if size - stopped.len() >= quorum => (
                 Verdict::NotServing,
                 " This node cannot tell whether payments settle elsewhere.",
             ),
