@@ -23,6 +23,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 - [Fixed deadlines, and a successor that the blame names](fixed-deadlines.md)
 - [Round 0 during the view change](early-start.md)
 - [Ordering with a bare quorum](bare-quorum.md)
+- [Voter sets](voter-sets.md)
 - [What a poll asks, and when it is answered](poll-contents.md)
 - [Short stalls and corrected clocks](interruptions-and-clocks.md)
 - [The price of each safety rule](safety-costs.md)

@@ -8,6 +8,8 @@ import pytest
 from conftest import REPOSITORY
 
 from vatrena import Genesis, UnsupportedProtocolError
+from vatrena._borsh import decode_value
+from vatrena.block import BlockHeader, BlockSummary, VoterSet
 
 VECTORS = json.loads((REPOSITORY / "test-vectors" / "rules.json").read_text())
 
@@ -37,3 +39,12 @@ def test_follow_up_is_dated_later_only_if_version_3_has_ended_version_1(
 def test_outdated_client_names_the_version_that_it_lacks() -> None:
     with pytest.raises(UnsupportedProtocolError, match="epoch 1 requires protocol 7"):
         Genesis.parse_toml(VECTORS["unsupported"])
+
+
+def test_block_with_a_voter_set_has_the_hash_of_the_vector() -> None:
+    vector = json.loads((REPOSITORY / "test-vectors" / "voter-set.json").read_text())
+    bitmap = sum(1 << member for member in vector["members"]).to_bytes(32, "little")
+    header = decode_value(BlockHeader, bytes.fromhex(vector["header"]))
+    summary = decode_value(BlockSummary, bytes.fromhex(vector["summary"]))
+    assert header.child_setting == summary.child_setting == VoterSet(bitmap)
+    assert header.compute_ref().hash.hex() == summary.compute_ref().hash.hex() == vector["hash"]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_types::{BlockRef, Committee, Parameters, ValidatorIndex, VoteSetting};
+use vatrena_types::{BlockRef, Committee, Parameters, ValidatorIndex, ValidatorSet, VoteSetting};
 
 use crate::get_fast_quorum;
 
@@ -39,6 +39,10 @@ pub struct Config {
     pub long_stall: Duration,
     /// The longest stall of a correct validator. Must be equal on all. Default: [`MAX_STALL`].
     pub max_stall: Duration,
+    /// Whether the validator names voter sets as a leader, and accepts them, if the protocol version has them. They
+    /// save the wait of Δ beside many faulty validators, and are off until they have had an independent review; see
+    /// `journal/voter-sets.md`. Must be equal on all. Default: false.
+    pub has_voter_sets: bool,
     /// Reintroduces faults. Default: none.
     #[cfg(feature = "simulation")]
     pub removed_rules: &'static [RemovedRule],
@@ -72,6 +76,8 @@ pub enum RemovedRule {
     StallTimeout,
     /// Fetching availability certificates from peers, and requiring them for a delivery (C6, C8).
     CertificateRelay,
+    /// The confirmed parent that a fast vote needs if the voter set changes (L4).
+    VoterSetChange,
 }
 
 impl Config {
@@ -83,6 +89,7 @@ impl Config {
             lazy_delay: Duration::ZERO,
             long_stall: 15 * Duration::from_millis(parameters.delta_ms),
             max_stall: MAX_STALL,
+            has_voter_sets: false,
             #[cfg(feature = "simulation")]
             removed_rules: &[],
             #[cfg(feature = "simulation")]
@@ -100,6 +107,7 @@ pub(crate) struct Settings {
     pub fault_limit: usize,
     pub quorum: usize,
     pub fast_quorum: usize,
+    pub has_voter_sets: bool,
     pub window_rounds: u64,
     pub delta: Duration,
     pub hop: Duration,
@@ -123,6 +131,7 @@ impl Settings {
             fault_limit: committee.get_fault_limit(),
             quorum: committee.get_quorum(),
             fast_quorum: get_fast_quorum(committee),
+            has_voter_sets: config.has_voter_sets && committee.has_voter_sets(),
             window_rounds: parameters.window_rounds,
             delta: Duration::from_millis(parameters.delta_ms),
             hop: config.hop.min(Duration::from_millis(parameters.delta_ms)),
@@ -175,7 +184,7 @@ impl Settings {
     /// Returns T of C2.
     pub fn get_vote_wait(&self, setting: VoteSetting) -> Duration {
         let delta_count = match setting {
-            VoteSetting::Wide => 2,
+            VoteSetting::Wide | VoteSetting::VoterSet(_) => 2,
             VoteSetting::Narrow | VoteSetting::EndOfEpoch { .. } => 1,
         };
         self.get_safety_wait(RemovedRule::CommitWait, delta_count)
@@ -274,5 +283,14 @@ pub(crate) fn select_vote_setting(
         VoteSetting::Narrow
     } else {
         parent_choice
+    }
+}
+
+/// Returns the validators that cast fast votes under `setting`.
+pub(crate) fn list_fast_voters(committee: &Committee, setting: VoteSetting) -> ValidatorSet {
+    match setting {
+        VoteSetting::Wide => committee.get_voters(),
+        VoteSetting::VoterSet(members) => members,
+        VoteSetting::Narrow | VoteSetting::EndOfEpoch { .. } => ValidatorSet::default(),
     }
 }

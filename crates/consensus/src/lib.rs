@@ -1,6 +1,6 @@
 //! Availability and consensus of the Vatrena ledger, as a deterministic state machine without IO.
 //!
-//! `docs/protocol.md` states the rules (A1-A5, C0-C11, S1-S5) and their proofs; the code cites them by number.
+//! `docs/protocol.md` states the rules (A1-A5, C0-C11, L1-L4, S1-S5) and their proofs; the code cites them by number.
 //!
 //! # Driving the machine
 //!
@@ -50,6 +50,7 @@ mod setting_selector;
 mod timeouts;
 mod verification_allowance;
 mod vote_certificate;
+mod voter_selector;
 mod wal;
 
 pub use availability::{Attestation, Bitmap, Complaint, Poll, SignedAttestation};
@@ -71,5 +72,7 @@ pub use message::{
     get_message_limit,
 };
 pub use message_summary::MessageSummary;
-pub use vote_certificate::{FastVote, VoteCertificate, get_fast_quorum};
+pub use vote_certificate::{
+    FastVote, SignedFastVote, VoteCertificate, VoterSetVote, get_fast_quorum, get_fast_threshold,
+};
 pub use wal::{WAL_VERSION, WalRecord};

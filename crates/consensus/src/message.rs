@@ -10,7 +10,8 @@ use vatrena_types::{
 };
 
 use crate::{
-    Attestation, Complaint, Equivocation, Poll, SignedAttestation, SignedProposal, VoteCertificate,
+    Attestation, Complaint, Equivocation, Poll, SignedAttestation, SignedFastVote, SignedProposal,
+    VoteCertificate,
 };
 
 pub const MESSAGE_VERSION: u8 = 4;
@@ -113,8 +114,11 @@ pub enum Message {
     Echo {
         proposal: SignedProposal,
         finalized_height: Height,
-        /// A signature on [`crate::FastVote`].
-        fast_vote: Option<Signature>,
+        #[borsh(
+            serialize_with = "SignedFastVote::serialize_option",
+            deserialize_with = "SignedFastVote::deserialize_option"
+        )]
+        fast_vote: Option<SignedFastVote>,
     },
     /// C0, to all.
     Equivocation(Box<Equivocation>),

@@ -8,12 +8,13 @@ use vatrena_types::{
 };
 
 use crate::{
-    BlameCertificate, FastVote, SyncToken, VoteCertificate,
+    BlameCertificate, FastVote, SyncToken, VoteCertificate, VoterSetVote,
     clock::{Clock, StallHistory},
 };
 
 pub const WAL_VERSION: u8 = 4;
 /// Each version only adds kinds of record: 2 [`WalRecord::FastLock`], 3 those after it, and 4 [`WalRecord::Epoch`].
+/// [`WalRecord::VoterSetLock`] needs none, since only a release with protocol version 4 opens a log that has one.
 const OLDEST_WAL_VERSION: u8 = 1;
 
 /// Votes are not logged: after a restart, a validator abstains from every round that it could have
@@ -39,6 +40,7 @@ pub enum WalRecord {
     },
     /// The epoch of the views, locks and headers in this log. Without it, that is epoch 0.
     Epoch(u64),
+    VoterSetLock(Arc<Certificate<VoterSetVote>>),
 }
 
 impl WalRecord {
@@ -66,6 +68,17 @@ impl WalRecord {
         match lock.clone() {
             VoteCertificate::Ordinary(certificate) => Self::Lock(certificate),
             VoteCertificate::Fast(certificate) => Self::FastLock(certificate),
+            VoteCertificate::VoterSet(certificate) => Self::VoterSetLock(certificate),
+        }
+    }
+
+    /// Returns the certificate, if the record is a lock of any kind.
+    pub fn get_lock(&self) -> Option<VoteCertificate> {
+        match self {
+            Self::Lock(certificate) => Some(VoteCertificate::Ordinary(certificate.clone())),
+            Self::FastLock(certificate) => Some(VoteCertificate::Fast(certificate.clone())),
+            Self::VoterSetLock(certificate) => Some(VoteCertificate::VoterSet(certificate.clone())),
+            _ => None,
         }
     }
 

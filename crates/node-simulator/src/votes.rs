@@ -4,32 +4,47 @@ use std::{collections::BTreeMap, time::Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use vatrena_consensus::{FastVote, Message};
+use vatrena_consensus::{FastVote, Message, VoterSetVote};
 use vatrena_network::{FilterOutput, Frame, FrameFilter, Priority};
 use vatrena_node::Hooks;
 use vatrena_replica::control_plane::{ControlChannel, ControlFrame};
-use vatrena_types::{BlockRef, CommitVote, Committee, Signature, ValidatorIndex, Vote};
+use vatrena_types::{
+    BlockRef, CommitVote, Committee, Signature, ValidatorIndex, ValidatorSet, Vote,
+};
 
 use crate::{history::SharedHistory, network::MAX_MEMBER_COUNT};
 
+/// A vote of any kind. Only a fast one can have a voter set.
+type SignedVote = (BlockRef, Option<ValidatorSet>, Signature);
+
 /// By voter, view and round. Only its signature shows the epoch of a vote.
 #[derive(Default)]
-pub struct Votes(BTreeMap<(ValidatorIndex, u64, u64), Vec<(BlockRef, Signature)>>);
+pub struct Votes(BTreeMap<(ValidatorIndex, u64, u64), Vec<SignedVote>>);
 
 impl Votes {
     /// Fails if a validator has voted for two blocks in one round of one epoch.
     pub fn check_consistency(&self, committee: &Committee) -> Result<()> {
         ensure!(!self.0.is_empty(), "no vote was recorded");
         for (&(voter, ..), votes) in &self.0 {
-            if votes.iter().all(|(block, _)| *block == votes[0].0) {
+            if votes.iter().all(|(block, ..)| *block == votes[0].0) {
                 continue;
             }
             let mut blocks_by_epoch = BTreeMap::new();
-            for (block, signature) in votes {
+            for (block, voter_set, signature) in votes {
                 // A committee also verifies the signatures of the epochs before its own.
                 let verifiers = committee.iter_epochs().filter(|epoch| {
                     epoch.verify_signature(voter, &Vote(*block), signature)
                         || epoch.verify_signature(voter, &FastVote(*block), signature)
+                        || voter_set.is_some_and(|members| {
+                            epoch.verify_signature(
+                                voter,
+                                &VoterSetVote {
+                                    block: *block,
+                                    members,
+                                },
+                                signature,
+                            )
+                        })
                         || epoch.verify_signature(voter, &CommitVote(*block), signature)
                 });
                 let epoch = verifiers.map(Committee::get_epoch).min();
@@ -67,15 +82,15 @@ fn decode_message(frame: Bytes) -> Option<(ControlFrame, Message)> {
     Some((envelope, message))
 }
 
-fn find_vote(message: Message) -> Option<(BlockRef, Signature)> {
+fn find_vote(message: Message) -> Option<SignedVote> {
     match message {
         Message::Echo {
             proposal,
             fast_vote,
             ..
-        } => Some((proposal.block, fast_vote?)),
+        } => fast_vote.map(|vote| (proposal.block, vote.voter_set, vote.signature)),
         Message::Vote { block, signature } | Message::CommitVote { block, signature } => {
-            Some((block, signature))
+            Some((block, None, signature))
         }
         _ => None,
     }
@@ -97,7 +112,7 @@ impl FrameFilter for VoteRecorder {
         if !(history.holding_probe).admit_outbound(self.voter.into(), &message) {
             return;
         }
-        if let Some(vote @ (block, _)) = find_vote(message) {
+        if let Some(vote @ (block, ..)) = find_vote(message) {
             let votes = history
                 .votes
                 .0

@@ -146,10 +146,9 @@ impl BlockGraph {
     }
 
     fn has_only_fast_lock(&self, header: &BlockHeader) -> bool {
-        use vatrena_consensus::VoteCertificate::Fast;
         matches!(
             self.get_certificates(&header.get_hash()),
-            [BlockCertificate::Lock(Fast(_))]
+            [BlockCertificate::Lock(lock)] if lock.is_fast()
         )
     }
 

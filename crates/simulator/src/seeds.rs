@@ -30,6 +30,7 @@ pub enum RuleName {
     ComplaintRenewal,
     StallTimeout,
     CertificateRelay,
+    VoterSetChange,
 }
 
 impl RuleName {
@@ -45,6 +46,7 @@ impl RuleName {
             Self::ComplaintRenewal => &[RemovedRule::ComplaintRenewal],
             Self::StallTimeout => &[RemovedRule::StallTimeout],
             Self::CertificateRelay => &[RemovedRule::CertificateRelay],
+            Self::VoterSetChange => &[RemovedRule::VoterSetChange],
         }
     }
 }
@@ -65,6 +67,9 @@ pub struct SeedArguments {
     /// Ends the epoch of every run with a change.
     #[arg(long = "change")]
     has_change: bool,
+    /// Runs the consensus rules of protocol version 3.
+    #[arg(long = "no-voter-sets", action = clap::ArgAction::SetFalse)]
+    has_voter_sets: bool,
     /// Prints every event of the first seed, and runs no other.
     #[arg(long = "trace")]
     is_traced: bool,
@@ -142,6 +147,7 @@ impl SeedArguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
         let scenario = Scenario {
             removed_rules: self.removed_rule.map_or(&[], RuleName::get_rules),
+            has_voter_sets: self.has_voter_sets,
             ..Scenario::generate(seed)
         };
         match self.has_change {

@@ -48,6 +48,14 @@ fn build_forking_scenario(seed: u64, validator_count: usize) -> Scenario {
     }
 }
 
+/// A seed that was found before voter sets existed takes the same path only without them.
+fn run_regression_scenario(mut scenario: Scenario) {
+    for has_voter_sets in [false, true] {
+        scenario.has_voter_sets = has_voter_sets;
+        run_passing_scenario(&scenario);
+    }
+}
+
 fn finds_fork(build: impl Fn(u64) -> Scenario + Sync) -> bool {
     let build_filtered = |seed| Scenario {
         failure_filter: |failure| matches!(failure, Failure::Fork(..) | Failure::NoProgress { .. }),
@@ -64,6 +72,7 @@ fn generated_scenarios_pass_and_take_the_rare_paths() {
     marks.extend([
         Mark::RivalBlocksSigned,
         Mark::ForgedBlockCommitted,
+        Mark::VoterSetCertified,
         Mark::EquivocationDetected,
         Mark::CensorshipBlamed,
         Mark::ByzantineMuted,
@@ -95,6 +104,14 @@ fn catch_up_completes_on_narrow_links() {
 }
 
 #[test]
+fn generated_scenarios_pass_without_voter_sets() {
+    assert_seeds_pass(0..600, &[Mark::ForgedBlockCommitted], |seed| Scenario {
+        has_voter_sets: false,
+        ..Scenario::generate(seed)
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         let scenario = Scenario::generate(seed);
@@ -117,6 +134,22 @@ fn removing_a_safety_rule_forks() {
 }
 
 /// P8.
+#[test]
+fn changing_the_voter_set_forks_only_without_a_confirmed_parent() {
+    let build = |seed, removed_rules| Scenario {
+        removed_rules,
+        delay_profile: DelayProfile::Grouped,
+        leader_strategies: vec![LeaderStrategy::Equivocate],
+        reactive_stall_percent: 20,
+        ..build_forking_scenario(seed, 3 + seed as usize % 2 * 2)
+    };
+    assert_seeds_pass(0..200, &[Mark::VoterSetCertified], |seed| build(seed, &[]));
+    assert!(finds_fork(|seed| build(
+        seed,
+        &[RemovedRule::VoterSetChange]
+    )));
+}
+
 #[test]
 fn stalls_of_every_honest_validator_cause_no_fork() {
     let marks = [
@@ -181,19 +214,19 @@ fn long_stalls_beside_a_crashed_validator_and_a_twin_cause_no_fork() {
 /// The write-ahead log drops the header of a vote that is still queued, since another block of its height is final.
 #[test]
 fn vote_may_follow_the_replacement_of_its_synced_header() {
-    run_passing_scenario(&Scenario::generate(1_200_046_926));
+    run_regression_scenario(Scenario::generate(1_200_046_926));
 }
 
 /// The clocks are correct for 111 µs between two steps, and the leader has an input but no tick in that time.
 #[test]
 fn clock_step_does_not_inherit_the_duration_of_a_corrected_one() {
-    run_passing_scenario(&Scenario::generate(1_711_017_521));
+    run_regression_scenario(Scenario::generate(1_711_017_521));
 }
 
 /// The leader and two voters lack the header of the highest lock, and the Byzantine validators report no lock.
 #[test]
 fn round_zero_is_timely_although_few_validators_have_its_parent() {
-    run_passing_scenario(&Scenario::generate(1_710_007_692));
+    run_regression_scenario(Scenario::generate(1_710_007_692));
 }
 
 /// The input that opens the window may not verify a complaint (S3), so the leader must do that meanwhile.
@@ -205,7 +238,7 @@ fn leader_with_a_full_window_orders_forwarded_complaints_in_time() {
         (2, DelayProfile::NearByzantine),
         "the seed draws another scenario"
     );
-    run_passing_scenario(&scenario);
+    run_regression_scenario(scenario);
 }
 
 #[test]
@@ -454,25 +487,25 @@ fn relayed_lanes_recover_from_gaps_and_backlogs() {
 /// In this seed, a validator starts behind, and every commit needs it once its clock is corrected.
 #[test]
 fn a_validator_whose_clock_was_corrected_forwards_deposes_no_leader() {
-    run_passing_scenario(&Scenario::generate(92_003_767));
+    run_regression_scenario(Scenario::generate(92_003_767));
 }
 
 /// In this seed, an owner's control queue refuses every own batch up to the end of the holders' windows.
 #[test]
 fn a_lane_advances_after_its_held_batches_overflowed_the_control_queue() {
-    run_passing_scenario(&Scenario::generate(310_000_004));
+    run_regression_scenario(Scenario::generate(310_000_004));
 }
 
 /// In this seed, a source declines the last two of seven batches whose size was estimated far too high.
 #[test]
 fn a_partly_declined_range_does_not_stop_the_fetching_on_a_narrow_link() {
-    run_passing_scenario(&Scenario::generate(310_016_608));
+    run_regression_scenario(Scenario::generate(310_016_608));
 }
 
 /// In this seed, the leader ends a recovery without the answers of some peers.
 #[test]
 fn a_leader_that_abstains_proposes_until_its_abstention_ends() {
-    run_passing_scenario(&Scenario::generate(320_049_165));
+    run_regression_scenario(Scenario::generate(320_049_165));
 }
 
 const BOUNDARY_MARKS: [Mark; 2] = [Mark::BoundaryCommitted, Mark::PaddingCommitted];
@@ -504,7 +537,7 @@ fn power_loss_of_all_loses_no_boundary() {
 /// In this seed, only padding certifies the boundary block, and a full queue drops it.
 #[test]
 fn a_dropped_boundary_block_is_stored() {
-    run_passing_scenario(&Scenario::generate(2373).add_change());
+    run_regression_scenario(Scenario::generate(2373).add_change());
 }
 
 /// Forced view changes bring the silent leaders back until the hop allowance has doubled several times.
@@ -549,7 +582,7 @@ fn byzantine_validators_that_are_near_everyone_and_attest_nothing_stop_no_lane()
 #[test]
 fn seeds_with_corrected_clocks_and_split_elections_pass() {
     for seed in [520_037_033, 530_008_027, 520_056_797, 530_015_832] {
-        run_passing_scenario(&Scenario::generate(seed));
+        run_regression_scenario(Scenario::generate(seed));
     }
 }
 
@@ -557,12 +590,12 @@ fn seeds_with_corrected_clocks_and_split_elections_pass() {
 #[test]
 fn seeds_with_a_second_view_of_a_term_pass() {
     for seed in [680, 1_817, 2_896, 3_153] {
-        run_passing_scenario(&Scenario::generate(seed));
+        run_regression_scenario(Scenario::generate(seed));
     }
 }
 
 /// The last host is in a stall of 60 s when all lose power.
 #[test]
 fn all_hosts_return_in_time_from_a_power_loss_during_a_stall() {
-    run_passing_scenario(&Scenario::generate(910_004_416));
+    run_regression_scenario(Scenario::generate(910_004_416));
 }

@@ -13,25 +13,35 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BatchId, Certificate, Committee, Digest, Height, MAX_VALIDATORS, Statement, StatementScope,
-    ValidatorIndex, encode,
+    ValidatorIndex, ValidatorSet, encode,
     encoding::to_io_error,
     merkle::{self, MerkleTree},
 };
 
-/// The echo threshold and wait with which the *child* of a block is voted for.
+/// How the *child* of a block is voted for (C2 of `docs/protocol.md`).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoteSetting {
-    /// (n + f) / 2 + 1 echoes, or 2Δ.
+    /// Fast votes of all voters, and votes after 2Δ.
     Wide,
-    /// n + f - q + 1 echoes, or Δ.
+    /// Votes after Δ.
     Narrow,
     /// The epoch ends with the empty block at `height`, its *boundary block*. That block's descendants
     /// in the same epoch are *padding*: they repeat this value, are voted for as with
     /// [`Self::Narrow`], serve only to commit the boundary block, and are no part of the log.
     EndOfEpoch { height: Height, change: Digest },
+    /// Like [`Self::Wide`], but only these members cast fast votes; see [`Committee::is_valid_voter_set`].
+    VoterSet(ValidatorSet),
 }
 
 impl VoteSetting {
+    /// Returns the members of a [`Self::VoterSet`].
+    pub fn get_voter_set(self) -> Option<ValidatorSet> {
+        match self {
+            Self::VoterSet(members) => Some(members),
+            _ => None,
+        }
+    }
+
     fn marks_padding(self, block_height: Height) -> bool {
         matches!(self, Self::EndOfEpoch { height, .. } if height != block_height)
     }

@@ -12,6 +12,8 @@ pub enum CertificateError {
     SignerOrder,
     #[error("certificate has a signature that is not valid on this network")]
     InvalidSignature,
+    #[error("certificate has an invalid voter set, or a signer that is not a member of it")]
+    InvalidVoterSet,
     #[error("recovery {number} has abandoned this block at height {height}")]
     AbandonedBlock { height: Height, number: u16 },
     #[error(

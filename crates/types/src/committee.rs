@@ -162,6 +162,18 @@ impl Committee {
         self.protocol_version >= ProtocolVersion::VERSION_3
     }
 
+    /// Returns whether a header of this epoch may name a voter set (L1).
+    pub fn has_voter_sets(&self) -> bool {
+        self.protocol_version >= ProtocolVersion::VERSION_4
+    }
+
+    /// Returns whether `members` are at least q voters, and not all of them: that is [`crate::VoteSetting::Wide`].
+    pub fn is_valid_voter_set(&self, members: ValidatorSet) -> bool {
+        self.has_voter_sets()
+            && (self.get_quorum()..self.get_voter_count()).contains(&members.len())
+            && self.get_voters().contains_all(&members)
+    }
+
     pub fn get_epoch(&self) -> u64 {
         (self.get_last_change()).map_or(0, |certified| certified.change.epoch)
     }

@@ -1,11 +1,13 @@
 //! A bitmap of validator or lane indexes.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{MAX_VALIDATORS, ValidatorIndex};
 
 const WORD_COUNT: usize = MAX_VALIDATORS / 64;
 
-/// A set of indexes below [`MAX_VALIDATORS`].
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+/// A set of indexes below [`MAX_VALIDATORS`]. It is encoded in 32 bytes, with index i in bit i mod 8 of byte i / 8.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ValidatorSet([u64; WORD_COUNT]);
 
 impl ValidatorSet {

@@ -91,19 +91,32 @@ class EndOfEpoch:
     change: Bytes32
 
 
-_END_OF_EPOCH_TAG = b"\x02"
+@dataclass(frozen=True)
+class VoterSet:
+    """Like `VoteSetting.WIDE`, but only the validators in the bitmap cast fast votes."""
+
+    bitmap: Bytes32
 
 
-def _read_child_setting(reader: Reader) -> VoteSetting | EndOfEpoch:
+ChildSetting = VoteSetting | EndOfEpoch | VoterSet
+
+_END_OF_EPOCH_TAG, _VOTER_SET_TAG = b"\x02", b"\x03"
+
+
+def _read_child_setting(reader: Reader) -> ChildSetting:
     tag = reader.read_bytes(1)
     if tag == _END_OF_EPOCH_TAG:
         return reader.read_value(EndOfEpoch)
+    if tag == _VOTER_SET_TAG:
+        return reader.read_value(VoterSet)
     return decode_value(VoteSetting, tag)
 
 
-def _write_child_setting(value: VoteSetting | EndOfEpoch) -> bytes:
+def _write_child_setting(value: ChildSetting) -> bytes:
     if isinstance(value, EndOfEpoch):
         return _END_OF_EPOCH_TAG + encode_value(value)
+    if isinstance(value, VoterSet):
+        return _VOTER_SET_TAG + encode_value(value)
     return encode_value(int(value), U8)
 
 
@@ -114,9 +127,7 @@ class _BlockFields:
     height: U64
     parent: Bytes32
     timestamp_ms: U64
-    child_setting: Annotated[
-        VoteSetting | EndOfEpoch, Codec(_read_child_setting, _write_child_setting)
-    ]
+    child_setting: Annotated[ChildSetting, Codec(_read_child_setting, _write_child_setting)]
 
     def is_padding(self) -> bool:
         setting = self.child_setting

@@ -10,7 +10,7 @@ use super::{Consensus, Verdict, certificate_relay::CertificateFetch, voting::Rou
 use crate::{
     Action, BlameReason, Equivocation, Message, Phase, SignedProposal, SyncToken, Violation,
     VoteCertificate,
-    config::{RemovedRule, select_vote_setting},
+    config::{RemovedRule, list_fast_voters, select_vote_setting},
     fetcher::Purpose,
     peers::Work,
     vote_certificate::Rank,
@@ -44,6 +44,8 @@ pub(super) struct ReceivedHeader {
 pub(super) struct Acceptance {
     pub parent: Digest,
     pub setting: VoteSetting,
+    /// Whether this validator is in the round's voter set.
+    pub is_fast_voter: bool,
     pub header_sync: SyncToken,
 }
 
@@ -165,12 +167,20 @@ impl Consensus {
         Ok(())
     }
 
+    /// L1. A header that fails this is not even served to peers, since those of an earlier release cannot decode it.
+    fn has_valid_setting(&self, header: &BlockHeader) -> bool {
+        (header.child_setting.get_voter_set()).is_none_or(|members| {
+            self.settings.has_voter_sets && self.committee.is_valid_voter_set(members)
+        })
+    }
+
     /// Buffers `header` if it is the recorded proposal of a round near the window.
     pub(super) fn buffer_header(&mut self, header: &BlockHeader) {
         let age_ms = self
             .read_ledger_time_ms()
             .saturating_sub(header.timestamp_ms);
         if header.round < self.get_buffer_end()
+            && self.has_valid_setting(header)
             && let Some(state) = self.view.rounds.get_mut(&header.round)
             && state.proposal.block == header.get_ref()
             && state.received.is_none()
@@ -243,13 +253,12 @@ impl Consensus {
             {
                 self.set_lock(certificate);
             }
+            let setting =
+                select_vote_setting(&self.committee, header.get_ref(), parent.child_setting);
             let acceptance = Acceptance {
                 parent: header.parent,
-                setting: select_vote_setting(
-                    &self.committee,
-                    header.get_ref(),
-                    parent.child_setting,
-                ),
+                setting,
+                is_fast_voter: list_fast_voters(&self.committee, setting).contains(self.index),
                 header_sync: self.log_header(&header),
             };
             self.view.last_accepted = Some(header.get_ref());

@@ -3,9 +3,7 @@
 use vatrena_types::BlockHeader;
 
 use super::{Consensus, View};
-use crate::{
-    Action, Event, SyncToken, VoteCertificate, WalRecord, ledger_clock::ORDINARY_OUTAGE_MS,
-};
+use crate::{Action, Event, SyncToken, WalRecord, ledger_clock::ORDINARY_OUTAGE_MS};
 
 impl Consensus {
     pub(super) fn append_record(&mut self, record: WalRecord) -> SyncToken {
@@ -99,11 +97,8 @@ impl Consensus {
                 WalRecord::Epoch(_) => {}
                 _ if log_epoch < epoch => {}
                 WalRecord::ViewEnded(certificate) => entry_certificate = Some(certificate),
-                WalRecord::Lock(certificate) => {
-                    self.lock = Some(VoteCertificate::Ordinary(certificate))
-                }
-                WalRecord::FastLock(certificate) => {
-                    self.lock = Some(VoteCertificate::Fast(certificate))
+                WalRecord::Lock(_) | WalRecord::FastLock(_) | WalRecord::VoterSetLock(_) => {
+                    self.lock = record.get_lock()
                 }
                 WalRecord::Header(header) => self.headers.mark_logged(&header, token),
                 WalRecord::Finalized(certificate) => {

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatrena_consensus::{Config, Event, FastVote, Input, Message, SignedProposal};
+use vatrena_consensus::{Config, Event, Input, Message, SignedFastVote, SignedProposal};
 use vatrena_types::{
     BlockFields, BlockHeader, BlockRef, CommitVote, Height, Parameters, Proposal, ValidatorIndex,
     VoteSetting, testing::extend_block,
@@ -118,7 +118,7 @@ fn measure_sustained_latency(attack: Attack, order_delay_ms: u64) -> Option<Dura
             };
             inject_message(&mut cluster, leader, proposal_recipients, &message);
             for &peer in &byzantine {
-                let fast_vote = signers[peer].sign_statement(&FastVote(proposal.block));
+                let fast_vote = SignedFastVote::sign_block(&signers[peer], proposal.block, None);
                 let echo = build_echo(proposal, Some(fast_vote));
                 inject_message(&mut cluster, peer, &honest, &echo);
             }

@@ -12,3 +12,4 @@ mod late_answers;
 mod recovery;
 mod steady_state;
 mod time_bounds;
+mod voter_sets;

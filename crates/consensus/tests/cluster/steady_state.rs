@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{Input, Message};
+use vatrena_consensus::{Input, Message, SignedFastVote};
 use vatrena_types::{Height, Signature, ValidatorIndex, VoteSetting};
 
 use crate::harness::{Cluster, get_batch_id, milliseconds};
@@ -190,7 +190,7 @@ fn junk_signatures_of_a_minority_do_not_delay_the_rest() {
         if let Message::Vote { signature, .. }
         | Message::CommitVote { signature, .. }
         | Message::Echo {
-            fast_vote: Some(signature),
+            fast_vote: Some(SignedFastVote { signature, .. }),
             ..
         }
         | Message::Attest { signature, .. } = message

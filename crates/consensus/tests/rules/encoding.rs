@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use vatrena_consensus::{
     Attestation, Blame, Complaint, Equivocation, Input, Message, MessageError, Phase, Poll,
-    SignedAttestation, StateSource, WalRecord,
+    SignedAttestation, SignedFastVote, StateSource, WalRecord,
 };
 use vatrena_types::{BatchId, CommitVote, Digest, Height, ValidatorIndex};
 
@@ -70,7 +70,10 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
         Message::Echo {
             proposal,
             finalized_height: Height(0),
-            fast_vote: Some(signature),
+            fast_vote: Some(SignedFastVote {
+                voter_set: None,
+                signature,
+            }),
         },
         Message::Equivocation(Box::new(Equivocation {
             first: proposal,

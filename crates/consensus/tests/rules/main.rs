@@ -11,4 +11,5 @@ mod short_stalls;
 mod stalls;
 mod subject;
 mod view_change;
+mod voter_sets;
 mod voting;

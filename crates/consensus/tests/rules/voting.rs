@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vatrena_consensus::{
-    Action, Attestation, Complaint, Event, FastVote, Input, Message, Poll, SignedAttestation,
+    Action, Attestation, Complaint, Event, Input, Message, Poll, SignedAttestation, SignedFastVote,
     Violation, VoteCertificate, WalRecord,
 };
 use vatrena_types::{
@@ -107,7 +107,11 @@ fn a_fast_certificate_needs_three_quarters_of_the_validators() {
         let message = Message::Echo {
             proposal: subject.sign_proposal(&block),
             finalized_height: Height(0),
-            fast_vote: Some(subject.sign_statement(peer, &FastVote(block.get_ref()))),
+            fast_vote: Some(SignedFastVote::sign_block(
+                &subject.network.signers[peer],
+                block.get_ref(),
+                None,
+            )),
         };
         subject.apply_input(Input::Message { peer, message });
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use vatrena_consensus::{VoteCertificate, WalRecord};
+use vatrena_consensus::WalRecord;
 use vatrena_recovery::{AbsentStores, Decision, MemberDirectory, NodePlan};
 use vatrena_storage::{
     BlockStore, DirectoryLock, LogCursor, NodeDirectory, RecoveryPlan, Wal, commit_recovery,
@@ -440,9 +440,7 @@ fn is_wal_current(records: &[WalRecord], has_stamp: bool, point: &RecoveryPoint)
     let blocks = records.iter().filter_map(|record| match record {
         WalRecord::Header(header) => Some(header.get_ref()),
         WalRecord::Finalized(commit) => Some(commit.statement.0),
-        WalRecord::Lock(lock) => Some(VoteCertificate::Ordinary(lock.clone()).get_block()),
-        WalRecord::FastLock(lock) => Some(VoteCertificate::Fast(lock.clone()).get_block()),
-        _ => None,
+        _ => record.get_lock().map(|lock| lock.get_block()),
     });
     let later_blocks = blocks.filter(|block| block.height > point.agreed.height);
     match later_blocks

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use vatrena_consensus::{VoteCertificate, WalRecord};
+use vatrena_consensus::WalRecord;
 use vatrena_recovery::{
     BlockCertificate, MAX_KEPT_BLOCKS, MemberDirectory, Report, iter_sample_heights, list_batches,
 };
@@ -336,13 +336,7 @@ impl Inspection<'_> {
             match record {
                 WalRecord::Header(header) => self.report.headers.push(header),
                 WalRecord::Finalized(commit) => certificates.push(BlockCertificate::Commit(commit)),
-                WalRecord::Lock(lock) => {
-                    certificates.push(BlockCertificate::Lock(VoteCertificate::Ordinary(lock)))
-                }
-                WalRecord::FastLock(lock) => {
-                    certificates.push(BlockCertificate::Lock(VoteCertificate::Fast(lock)))
-                }
-                _ => {}
+                _ => certificates.extend(record.get_lock().map(BlockCertificate::Lock)),
             }
         }
         Ok(certificates)

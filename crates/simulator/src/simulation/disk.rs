@@ -132,11 +132,8 @@ impl Disk {
     }
 
     pub fn find_synced_lock(&self) -> Option<BlockRef> {
-        iter_wal_records(self.wal.iter_synced_entries()).find_map(|record| match record {
-            WalRecord::Lock(certificate) => Some(certificate.statement.0),
-            WalRecord::FastLock(certificate) => Some(certificate.statement.0),
-            _ => None,
-        })
+        iter_wal_records(self.wal.iter_synced_entries())
+            .find_map(|record| Some(record.get_lock()?.get_block()))
     }
 
     /// Returns a height up to which every header and every body survives a power loss.

@@ -48,6 +48,10 @@ pub enum Failure {
     LostBatch { block: BlockRef, batch: BatchId },
     #[error("validator {0} assembled {1:?} out of order or from the wrong batches")]
     WrongBody(ValidatorIndex, BlockRef),
+    #[error(
+        "validator {0} fast-voted for {1:?} without being a member of a valid voter set that the parent names"
+    )]
+    WrongVoterSet(ValidatorIndex, BlockRef),
     #[error("validator {signer} sent a {kind:?} for each of {blocks:?}")]
     Contradiction {
         signer: ValidatorIndex,
@@ -114,6 +118,8 @@ pub enum Mark {
     ByzantineLed(LeaderStrategy),
     RivalBlocksSigned,
     ForgedBlockCommitted,
+    /// A fast certificate has become possible in a round that lacks some voter.
+    VoterSetCertified,
     StallAttackLaunched,
     AbsentHeadersSigned,
     ComplaintsFlooded,

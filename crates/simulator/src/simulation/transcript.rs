@@ -2,17 +2,30 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatrena_consensus::{Blame, FastVote, VoteCertificate, get_fast_quorum};
+use vatrena_consensus::{Blame, FastVote, VoteCertificate, VoterSetVote, get_fast_threshold};
 use vatrena_types::{
     Batch, BatchHeader, BatchId, BlockHeader, BlockRef, Certificate, CommitVote, Committee, Digest,
-    Signature, Signer, Statement, ValidatorIndex, Vote,
+    Signature, Signer, Statement, ValidatorIndex, ValidatorSet, Vote,
 };
+
+/// The honest signatures on one statement.
+struct Signatures {
+    /// How many complete a certificate together with the Byzantine validators.
+    honest_quorum: usize,
+    entries: Vec<(ValidatorIndex, Signature)>,
+}
+
+impl Signatures {
+    fn is_complete(&self) -> bool {
+        self.entries.len() == self.honest_quorum
+    }
+}
 
 /// The honest signatures on statements of one type.
 pub(super) struct SignatureLog<K> {
-    /// How many complete a certificate together with all Byzantine validators.
+    /// That of an ordinary certificate.
     honest_quorum: usize,
-    signatures: BTreeMap<K, Vec<(ValidatorIndex, Signature)>>,
+    signatures: BTreeMap<K, Signatures>,
 }
 
 impl<K: Ord + Copy> SignatureLog<K> {
@@ -25,33 +38,46 @@ impl<K: Ord + Copy> SignatureLog<K> {
 
     /// Returns whether this signature is the one that makes a certificate possible.
     pub fn add_signature(&mut self, key: K, signer: ValidatorIndex, signature: Signature) -> bool {
-        let signatures = self.signatures.entry(key).or_default();
-        if signatures.len() == self.honest_quorum
-            || signatures.iter().any(|(known, _)| *known == signer)
+        self.add_to_quorum(key, signer, signature, self.honest_quorum)
+    }
+
+    fn add_to_quorum(
+        &mut self,
+        key: K,
+        signer: ValidatorIndex,
+        signature: Signature,
+        honest_quorum: usize,
+    ) -> bool {
+        let signatures = self.signatures.entry(key).or_insert(Signatures {
+            honest_quorum,
+            entries: Vec::new(),
+        });
+        if signatures.is_complete() || signatures.entries.iter().any(|(known, _)| *known == signer)
         {
             return false;
         }
-        signatures.push((signer, signature));
-        signatures.len() == self.honest_quorum
+        signatures.entries.push((signer, signature));
+        signatures.is_complete()
     }
 
     /// Iterates, in ascending order, over the keys for which a certificate is possible.
     pub fn iter_certified_keys(&self) -> impl DoubleEndedIterator<Item = K> {
         (self.signatures.iter())
-            .filter(|(_, signatures)| signatures.len() == self.honest_quorum)
+            .filter(|(_, signatures)| signatures.is_complete())
             .map(|(key, _)| *key)
     }
 
-    fn build_certificate<T: Statement>(
+    fn build_certificate<'a, T: Statement>(
         &self,
         key: K,
         statement: T,
-        byzantine: &[Signer],
+        byzantine: impl IntoIterator<Item = &'a Signer>,
     ) -> Option<Certificate<T>> {
-        let honest_signatures = self.signatures.get(&key)?;
-        let mut signatures = honest_signatures.get(..self.honest_quorum)?.to_vec();
+        let honest_signatures =
+            (self.signatures.get(&key)).filter(|signatures| signatures.is_complete())?;
+        let mut signatures = honest_signatures.entries.clone();
         signatures.extend(
-            (byzantine.iter())
+            (byzantine.into_iter())
                 .map(|attacker| (attacker.get_index(), attacker.sign_statement(&statement))),
         );
         signatures.sort_unstable();
@@ -76,7 +102,7 @@ pub(super) struct Transcript {
     header_positions: BTreeMap<Digest, usize>,
     pub batches: BTreeMap<BatchId, BatchRecord>,
     pub votes: SignatureLog<BlockRef>,
-    pub fast_votes: SignatureLog<BlockRef>,
+    fast_votes: SignatureLog<BlockRef>,
     pub commit_votes: SignatureLog<BlockRef>,
     /// By view.
     pub blames: SignatureLog<u64>,
@@ -85,7 +111,6 @@ pub(super) struct Transcript {
 impl Transcript {
     pub fn new(committee: &Committee, byzantine_signers: Vec<Signer>) -> Self {
         let honest_quorum = committee.get_quorum() - byzantine_signers.len();
-        let honest_fast_quorum = get_fast_quorum(committee) - byzantine_signers.len();
         let genesis = BlockHeader::create_genesis(committee);
         Self {
             byzantine_signers,
@@ -94,7 +119,7 @@ impl Transcript {
             genesis,
             batches: BTreeMap::new(),
             votes: SignatureLog::new(honest_quorum),
-            fast_votes: SignatureLog::new(honest_fast_quorum),
+            fast_votes: SignatureLog::new(honest_quorum),
             commit_votes: SignatureLog::new(honest_quorum),
             blames: SignatureLog::new(honest_quorum),
         }
@@ -103,6 +128,33 @@ impl Transcript {
     pub fn record_header(&mut self, header: &BlockHeader) {
         (self.header_positions.entry(header.get_hash())).or_insert(self.headers.len());
         self.headers.insert(header.get_hash(), header.clone());
+    }
+
+    /// Returns the voter set that the parent of an accepted `block` has named for it.
+    pub fn find_voter_set(&self, block: BlockRef) -> Option<ValidatorSet> {
+        let parent = &self.headers[&self.headers[&block.hash].parent];
+        parent
+            .child_setting
+            .get_voter_set()
+            .filter(|_| block.round > 0)
+    }
+
+    fn iter_byzantine_members(&self, members: ValidatorSet) -> impl Iterator<Item = &Signer> {
+        (self.byzantine_signers.iter()).filter(move |signer| members.contains(signer.get_index()))
+    }
+
+    /// Returns whether this fast vote is the one that makes a certificate possible.
+    pub fn add_fast_vote(
+        &mut self,
+        committee: &Committee,
+        block: BlockRef,
+        signer: ValidatorIndex,
+        signature: Signature,
+    ) -> bool {
+        let members = self.find_voter_set(block).unwrap_or(committee.get_voters());
+        let honest_quorum = get_fast_threshold(committee, members.len())
+            - self.iter_byzantine_members(members).count();
+        (self.fast_votes).add_to_quorum(block, signer, signature, honest_quorum)
     }
 
     pub fn get_header_position(&self, hash: &Digest) -> usize {
@@ -167,9 +219,23 @@ impl Transcript {
     ) -> Option<VoteCertificate> {
         let signers = &self.byzantine_signers;
         let build_fast = || {
-            let certificate =
-                (self.fast_votes).build_certificate(block, FastVote(block), signers)?;
-            Some(VoteCertificate::Fast(Arc::new(certificate)))
+            let log = &self.fast_votes;
+            log.signatures.get(&block)?;
+            Some(match self.find_voter_set(block) {
+                None => VoteCertificate::Fast(
+                    log.build_certificate(block, FastVote(block), signers)?
+                        .into(),
+                ),
+                Some(members) => {
+                    let (statement, signers) = (
+                        VoterSetVote { block, members },
+                        self.iter_byzantine_members(members),
+                    );
+                    VoteCertificate::VoterSet(
+                        log.build_certificate(block, statement, signers)?.into(),
+                    )
+                }
+            })
         };
         let build_ordinary = || {
             let certificate = self.votes.build_certificate(block, Vote(block), signers)?;

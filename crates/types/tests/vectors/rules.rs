@@ -1,8 +1,9 @@
 //! The rules that a genesis file and its certified changes lead to. The expected values are stated here.
 
 use vatrena_types::{
-    CertifiedChange, ChangeAction, Day, EncryptionKey, Genesis, IdRetention, MemberStatus,
-    ProtocolVersion, VersionedAction, compute_default_ready_count, decode,
+    BlockFields, CertifiedChange, ChangeAction, Day, EncryptionKey, Genesis, IdRetention,
+    MemberStatus, ProtocolVersion, VersionedAction, VoteSetting, compute_default_ready_count,
+    decode,
 };
 
 use super::*;
@@ -101,6 +102,22 @@ fn committed_rule_vectors_are_current() {
     check_vectors(
         "rules.json",
         &json!({ "histories": histories, "unsupported": network.genesis.format_toml() }),
+    );
+}
+
+#[test]
+fn committed_voter_set_vector_is_current() {
+    let members = [0, 9, 255];
+    let parent = BlockHeader::create_genesis(&create_network("rules", 7).committee);
+    let header = BlockHeader::new(BlockFields {
+        child_setting: VoteSetting::VoterSet(members.map(ValidatorIndex).into_iter().collect()),
+        ..BlockFields::clone(&extend_block(&parent, &[]))
+    });
+    let summary = encode(&header.get_summary());
+    assert_eq!(summary[64..97], [&[3, 1, 2][..], &[0; 29], &[128]].concat());
+    check_vectors(
+        "voter-set.json",
+        &json!({ "members": members, "header": hex::encode(encode(&header)), "summary": hex::encode(summary), "hash": header.get_hash() }),
     );
 }
 

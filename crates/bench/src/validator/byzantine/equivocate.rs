@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatrena_consensus::{FastVote, Message, SignedProposal, VoteCertificate};
+use vatrena_consensus::{Message, SignedFastVote, SignedProposal, VoteCertificate};
 use vatrena_types::{
     Batch, BlockFields, BlockHeader, BlockRef, Certificate, CommitVote, Digest, Proposal,
     Signature, SignatureCollector, SignedBatchHeader, Statement, ValidatorIndex, Vote,
@@ -160,8 +160,10 @@ impl Strategy<ControlMessage> for Proposals {
                         Message::Echo {
                             proposal,
                             finalized_height,
-                            fast_vote: fast_vote
-                                .map(|_| coalition.sign_statement(&FastVote(proposal.block))),
+                            fast_vote: fast_vote.map(|vote| {
+                                let signer = coalition.get_signer(coalition.get_own_index());
+                                SignedFastVote::sign_block(signer, proposal.block, vote.voter_set)
+                            }),
                         }
                         .into(),
                     );

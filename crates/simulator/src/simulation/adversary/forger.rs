@@ -176,7 +176,7 @@ impl World {
             .unwrap_or_else(|| self.choose_first_parent(view, branch.audience, &mut messages));
         let now_ms = get_true_wall_ms(self.now) + self.random.draw_below(16);
         let mut fields = BlockFields {
-            child_setting: (self.random).choose_item(&[VoteSetting::Wide, VoteSetting::Narrow]),
+            child_setting: self.choose_child_setting(&parent, branch.audience),
             ..build_child_fields(&parent, view, now_ms)
         };
         self.forge_end_marker(&mut fields, &parent);
@@ -214,6 +214,36 @@ impl World {
             }
         }
         branch.history.append(&mut messages);
+    }
+
+    /// A voter set has all Byzantine validators, and few honest ones, from `audience` if possible. It sometimes
+    /// has one too few.
+    fn choose_child_setting(
+        &mut self,
+        parent: &BlockHeader,
+        audience: ValidatorSet,
+    ) -> VoteSetting {
+        if !self.scenario.has_voter_sets || self.random.draw_percent(30) {
+            return (self.random).choose_item(&[VoteSetting::Wide, VoteSetting::Narrow]);
+        }
+        if parent.child_setting.get_voter_set().is_some() && self.random.draw_percent(40) {
+            return parent.child_setting;
+        }
+        let min_count = self.committee.get_quorum() - usize::from(self.random.draw_percent(4));
+        let member_count = min_count + self.random.choose_item(&[0, 0, 0, 1, 2]);
+        let mut members = self.byzantine;
+        for candidates in [audience, self.honest] {
+            let missing_count = member_count.saturating_sub(members.len());
+            members = members.union(
+                &self
+                    .random
+                    .choose_members(candidates.subtract(&members), missing_count),
+            );
+        }
+        match members == self.committee.get_voters() {
+            true => VoteSetting::Wide,
+            false => VoteSetting::VoterSet(members),
+        }
     }
 
     fn sign_header(&mut self, header: &BlockHeader) -> SignedProposal {

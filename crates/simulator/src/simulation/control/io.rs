@@ -17,6 +17,10 @@ use super::{
 use crate::simulation::{Failure, Mark, World, host::HostIndex, network::Plane, queues::Queue};
 
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "only the effects of one iteration are queued"
+)]
 pub(in crate::simulation) enum Effect {
     /// The first write of a flush begins, so the adversary may know the payload from now on. A
     /// Byzantine validator's message is sent by this effect.

@@ -1,0 +1,42 @@
+# Voter sets
+
+## The problem
+
+With 31 of 64 validators down, release 0.7.0 had a commit p99 of 438 ms on the calmest hosts, against 284 to 332 ms with all up. A block was final 153 ms after its
+timestamp instead of 39. The cores were idle: every block waited Δ = 100 ms, because a fast certificate needs E = 48 votes. A network that configures a safe Δ of 400 ms
+pays that on every block once a quarter of its validators are down.
+
+## Options
+
+The latencies in this table are estimates of a model, as commit p50/p99 in ms for 64 validators with 31 down.
+
+| Option | Calm hosts | Two slow hosts | Verdict |
+|---|---|---|---|
+| 0.7.0 | 275/326 | 470/671 | |
+| Voter sets, with availability at f+1 | 168/219 | 327/489 | Chosen |
+| An absence lease: q signers name up to f disconnected validators, and all thresholds fall to 25 | 140/188 | 212/341 | Forks |
+| A voter set of f+1 | | | Forks without Δ in an even committee (P7); mutation `small-voter-set` |
+
+The lease fails because a hung validator looks like a paused one for 60 s. If 31 are Byzantine and 31 correct ones pause, the other two sign the lease, and Byzantine keys
+alone then make every certificate. A voter set proves nothing about anyone: it only fixes which votes both rivals must use.
+
+## Encoding
+
+- `Wide` still means all voters, and a set of all voters is invalid. So a healthy network sends and stores the same bytes as before, and each round has one encoding.
+- A set is 32 bytes for any committee. That is less than the 40 of the end of an epoch, so no size limit changes, and clients only skip it.
+- An echo carries the set that its fast vote signs. Reading it from the parent's header would save 32 bytes, but echoes overtake proposals, and a wrong guess would mute a correct peer.
+- A header with an invalid set is not buffered. Otherwise a Byzantine leader could make an upgraded validator serve it to one of 0.7.0, which cannot decode it.
+
+## The selection
+
+These policies were rejected on paper, before any was built.
+
+| Policy | Why not |
+|---|---|
+| Omit members once a round has needed 2Δ | The leader learns that after 2Δ, and the rounds proposed meanwhile fail too, so an outage lasts 4Δ. It now notices after h |
+| Time a round from its parent's certificate | In a pipeline of failing rounds, each is certified one block interval after its parent, and none looks late |
+| One growing penalty for every late vote | With noise, a small set is overdue more often, which excludes more members. That state would last, although all voters together would be fast |
+| Fall back to narrow rounds after a failure | With q correct validators up, a set of those is never slower. On slow hosts the old comparison with Δ would select narrow and add Δ |
+| Readmit a validator that echoes promptly | A withholder does that whenever it is no member. Only a growing exclusion bounds its gain |
+
+The threshold rounds down, so every second additional member is free. With 33 of 64 up, the set has 34 members and the threshold 33.
