@@ -8,6 +8,7 @@ fn build_config(validator_count: usize, round_counts: &[usize]) -> ModelConfig {
         byzantine_count: (validator_count - 1) / 2,
         round_counts: round_counts.to_vec(),
         has_wide_start: true,
+        has_voter_sets: false,
         has_stalls: true,
         has_early_echoes: true,
         has_unbounded_delays: false,
@@ -192,6 +193,64 @@ fn fast_vote_without_a_barrier_after_the_parent_forks() {
 #[test]
 fn vote_on_an_unconfirmed_parent_forks() {
     assert_mutations_fork(&build_config(5, &[2]), &[ModelMutation::UnconfirmedParent]);
+}
+
+fn build_voter_set_config(validator_count: usize, round_counts: &[usize]) -> ModelConfig {
+    ModelConfig {
+        has_voter_sets: true,
+        ..build_config(validator_count, round_counts)
+    }
+}
+
+#[test]
+fn voter_sets_of_three_validators_never_fork() {
+    assert_no_fork(&build_voter_set_config(3, &[2, 1]));
+    assert_no_fork(&build_voter_set_config(3, &[1, 2]));
+}
+
+#[test]
+fn voter_sets_of_four_validators_never_fork() {
+    assert_no_fork(&build_voter_set_config(4, &[1, 1]));
+}
+
+/// The leader can name a single honest member, and stall the other two.
+#[test]
+fn voter_sets_of_five_validators_never_fork() {
+    assert_no_fork(&build_voter_set_config(5, &[1, 1]));
+    assert_no_fork(&ModelConfig {
+        has_wide_start: false,
+        ..build_voter_set_config(5, &[2])
+    });
+}
+
+#[test]
+fn weakening_a_rule_of_voter_sets_forks() {
+    use ModelMutation::*;
+    let config = ModelConfig {
+        has_early_echoes: false,
+        ..build_voter_set_config(5, &[1, 1])
+    };
+    let mutations = [
+        LowVoterSetThreshold,
+        NonMemberFastVote,
+        UnsignedVoterSet,
+        ShortNonMemberWait,
+    ];
+    assert_mutations_fork(&config, &mutations);
+    assert_mutations_fork(
+        &build_voter_set_config(3, &[2]),
+        &[UnconfirmedVoterSetChange],
+    );
+}
+
+#[test]
+fn unbounded_delays_fork_only_with_a_voter_set_below_a_quorum() {
+    let config = ModelConfig {
+        has_unbounded_delays: true,
+        ..build_voter_set_config(4, &[2])
+    };
+    assert_no_fork(&config);
+    assert_mutations_fork(&config, &[ModelMutation::SmallVoterSet]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! of honest validators. With 10^9 states, the probability of any collision is below 10^-20.
 
 use super::lock::Lock;
-use super::state::{BlockIndex, Deadline, State, ValidatorSet, count_validators};
+use super::state::{BlockIndex, Deadline, GENESIS, State, ValidatorSet, count_validators};
 use super::{MAX_HONEST_COUNT, MAX_ROUND_COUNT, MAX_VIEW_COUNT, ModelConfig};
 
 /// Each honest validator accepts at most one block per round of each view.
@@ -139,7 +139,7 @@ fn hash_state(
     let get_lock_name = |lock: Lock| get_name(lock.block) << 1 | u8::from(lock.is_fast);
 
     // Sums are independent of the order of their terms.
-    let mut sum = 0u128;
+    let mut sum = mix_bytes(0, [map_set(state.get_block(GENESIS).child_members)]);
     for index in state.list_proposed_blocks() {
         let block = state.get_block(index);
         let signers = signers[usize::from(block.view)];
@@ -161,7 +161,11 @@ fn hash_state(
         let fields = [
             get_name(index),
             get_name(block.parent),
-            u8::from(block.selects_narrow && is_open),
+            if is_open {
+                map_set(block.child_members)
+            } else {
+                0
+            },
             u8::from(block.has_echo_arrived && is_open),
             if is_open { map_set(block.echoed_by) } else { 0 },
             map_set(block.pending_acceptors & signers),
@@ -171,7 +175,7 @@ fn hash_state(
             map_set(block.fast_voted_by & signers),
             map_set(block.voted_by & signers),
             map_set(block.commit_voted_by & signers),
-            count_signatures(block.fast_voted_by, config.get_honest_fast_quorum()),
+            count_signatures(block.fast_voted_by, state.get_fast_rule(config, index).1),
             count_signatures(block.voted_by, config.get_honest_quorum()),
             count_signatures(block.commit_voted_by, config.get_honest_quorum()),
         ];

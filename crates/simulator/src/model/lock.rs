@@ -26,7 +26,8 @@ impl State {
         block: BlockIndex,
     ) -> impl Iterator<Item = Lock> + use<> {
         let votes = self.get_block(block);
-        let has_fast = count_validators(votes.fast_voted_by) >= config.get_honest_fast_quorum();
+        let has_fast = votes.fast_voted_by != 0
+            && count_validators(votes.fast_voted_by) >= self.get_fast_rule(config, block).1;
         let has_ordinary =
             block == GENESIS || count_validators(votes.voted_by) >= config.get_honest_quorum();
         [(true, has_fast), (false, has_ordinary)]

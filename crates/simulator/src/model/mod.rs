@@ -42,6 +42,8 @@
 //!   (an echo of a rival, a blame certificate, a lock) arrives Δ after its last write.
 //! - The adversary decides every election. Its view has no rounds, and a blame certificate leads from
 //!   it to any later view, so validators can enter different views of one term.
+//! - Every voter set has all Byzantine validators, since each adds a fast vote and raises the threshold by only a
+//!   half. So the model names a set by its honest members, and the narrow setting by the empty set.
 //! - There is no window W, no timestamp check, no availability check and no wait for q statuses.
 //!
 //! Disks, restarts, reconnection and progress are left to the simulator.
@@ -59,6 +61,7 @@ use std::fmt;
 
 pub use mutation::ModelMutation;
 pub use search::{ModelReport, check_model};
+use state::{NARROW, ValidatorSet, contains_validator, count_validators};
 
 /// Upper bound on honest validators. Symmetry reduction enumerates their permutations.
 pub const MAX_HONEST_COUNT: usize = 5;
@@ -83,6 +86,9 @@ pub struct ModelConfig {
     /// every later view is narrow.
     #[arg(long = "wide-start")]
     pub has_wide_start: bool,
+    /// A wide round, the first one included, may have any voter set (L1).
+    #[arg(long = "voter-sets")]
+    pub has_voter_sets: bool,
     /// Honest validators read every message on arrival, and write every broadcast at once.
     #[arg(long = "no-stalls", action = clap::ArgAction::SetFalse)]
     pub has_stalls: bool,
@@ -148,11 +154,36 @@ impl ModelConfig {
         (self.validator_count - 1) / 2
     }
 
-    /// Returns the number of honest fast votes that complete a quorum certificate.
-    fn get_honest_fast_quorum(&self) -> usize {
-        let quorum = (self.validator_count + self.get_fault_limit()) / 2 + 1;
-        let reduction = usize::from(self.has_mutation(ModelMutation::LowFastQuorum));
-        quorum.saturating_sub(self.byzantine_count + reduction)
+    fn get_honest_validators(&self) -> ValidatorSet {
+        (1 << self.get_honest_count()) - 1
+    }
+
+    /// L1: returns the honest members of each voter set that a leader may name.
+    fn iter_voter_sets(&self) -> impl Iterator<Item = ValidatorSet> + use<> {
+        let min_count = match self.mutation {
+            _ if !self.has_voter_sets => self.get_honest_count(),
+            Some(ModelMutation::SmallVoterSet) => {
+                (self.get_fault_limit() + 1).saturating_sub(self.byzantine_count)
+            }
+            _ => self.get_honest_quorum(),
+        };
+        let sets = (1..=self.get_honest_validators()).rev();
+        sets.filter(move |&members| count_validators(members) >= min_count)
+    }
+
+    /// L3: returns the number of honest fast votes that complete a quorum certificate of a set with the honest `members`.
+    fn get_honest_fast_quorum(&self, members: ValidatorSet) -> usize {
+        let member_count = match self.mutation {
+            Some(ModelMutation::UnsignedVoterSet) => self.get_quorum(),
+            _ => count_validators(members) + self.byzantine_count,
+        };
+        let threshold = (member_count + self.get_fault_limit()) / 2 + 1;
+        let is_reduced = match self.mutation {
+            Some(ModelMutation::LowVoterSetThreshold) => member_count < self.validator_count,
+            mutation => mutation == Some(ModelMutation::LowFastQuorum),
+        };
+        // The model has only blocks that an honest validator has echoed.
+        (threshold.saturating_sub(self.byzantine_count + usize::from(is_reduced))).max(1)
     }
 
     /// Returns the number of honest echoes that permitted an early vote under the previous rules.
@@ -161,14 +192,16 @@ impl ModelConfig {
             let threshold = self.validator_count + self.get_fault_limit() - self.get_quorum() + 1;
             threshold - self.byzantine_count
         } else {
-            self.get_honest_fast_quorum()
+            self.get_honest_fast_quorum(self.get_honest_validators())
         }
     }
 
     /// Returns the wait before a vote in multiples of Δ.
-    fn get_vote_wait(&self, is_narrow: bool) -> u8 {
+    fn get_vote_wait(&self, members: ValidatorSet, validator: u8) -> u8 {
+        let is_narrow = members == NARROW;
         match self.mutation {
             _ if self.has_unbounded_delays => 0,
+            Some(ModelMutation::ShortNonMemberWait) if !contains_validator(members, validator) => 1,
             Some(ModelMutation::NoNarrowWait) if is_narrow => 0,
             Some(ModelMutation::ShortWideWait) => 1,
             _ if is_narrow => 1,
@@ -205,6 +238,9 @@ impl fmt::Display for ModelConfig {
         )?;
         if self.has_wide_start {
             write!(formatter, ", wide start")?;
+        }
+        if self.has_voter_sets {
+            write!(formatter, ", voter sets")?;
         }
         if !self.has_stalls {
             write!(formatter, ", no stalls")?;

@@ -37,6 +37,19 @@ pub enum ModelMutation {
     /// A lock is not written to a peer that has sent one of the same round, even a lower one.
     SkipPeerOfSameRound,
 
+    /// One fast vote fewer completes a certificate of a voter set that lacks some validator.
+    LowVoterSetThreshold,
+    /// Validators outside the voter set cast fast votes, and those count.
+    NonMemberFastVote,
+    /// A fast vote does not sign its voter set, so a certificate can name the smallest one.
+    UnsignedVoterSet,
+    /// A fast vote for the parent permits one for the child although the voter set changes.
+    UnconfirmedVoterSetChange,
+    /// Validators outside the voter set vote after Δ.
+    ShortNonMemberWait,
+    /// A voter set needs only f + 1 members.
+    SmallVoterSet,
+
     /// A fast vote needs no barrier after the parent's.
     NoFastVoteBarrier,
     /// The wait before a vote ends without a barrier.

@@ -12,13 +12,13 @@ impl State {
                 validator,
                 round,
                 parent,
-                selects_narrow,
+                child_members,
             } => {
                 self.blocks.push(Block {
                     view: self.get_validator(validator).view,
                     round,
                     parent,
-                    selects_narrow,
+                    child_members,
                     ..Block::default()
                 });
                 self.accept_block(config, validator, self.blocks.len() as BlockIndex - 1);
@@ -147,15 +147,12 @@ impl State {
             self.get_block_mut(index).pending_acceptors |= 1 << validator;
         }
         // Without a fast vote, a partly written echo enables nothing, so it may as well begin later.
-        let needs_partial_write = !self.is_narrow(config, index)
-            || matches!(
-                config.mutation,
-                Some(
-                    ModelMutation::FastVoteForNarrowBlock
-                        | ModelMutation::VoteWaitBeforeWrite
-                        | ModelMutation::PreviousRules
-                )
-            );
+        let needs_partial_write =
+            contains_validator(self.get_fast_rule(config, index).0, validator)
+                || matches!(
+                    config.mutation,
+                    Some(ModelMutation::VoteWaitBeforeWrite | ModelMutation::PreviousRules)
+                );
         if !config.has_stalls || !needs_partial_write {
             self.finish_echo(config, validator, index);
         }
@@ -186,7 +183,7 @@ impl State {
     }
 
     fn start_vote_wait(&mut self, config: &ModelConfig, validator: u8, block: BlockIndex) {
-        let wait = config.get_vote_wait(self.is_narrow(config, block));
+        let wait = config.get_vote_wait(self.get_members(config, block), validator);
         self.continue_vote_wait(config, validator, block, wait);
     }
 

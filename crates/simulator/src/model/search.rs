@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use super::fingerprint::Fingerprinter;
-use super::state::State;
+use super::state::{NARROW, State};
 use super::{ModelConfig, ModelConfigError};
 
 /// The result of [`check_model`].
@@ -34,10 +34,18 @@ pub fn check_model(config: &ModelConfig) -> Result<ModelReport, ModelConfigError
         visited: HashSet::default(),
         max_committed_count: 0,
     };
-    let mut fork_trace = search.visit_state(&State::new(config));
-    if let Some(trace) = &mut fork_trace {
+    let first_sets = match config.has_wide_start {
+        true => config.iter_voter_sets().collect(),
+        false => vec![NARROW],
+    };
+    let fork_trace = first_sets.into_iter().find_map(|members| {
+        let mut trace = search.visit_state(&State::new(config, members))?;
+        trace.push(format!(
+            "The first round's honest fast voters are {members:#b}"
+        ));
         trace.reverse();
-    }
+        Some(trace)
+    });
     Ok(ModelReport {
         state_count: search.visited.len(),
         max_committed_count: search.max_committed_count,

@@ -11,6 +11,8 @@ pub(super) type BlockIndex = u8;
 pub(super) type ValidatorSet = u8;
 
 pub(super) const GENESIS: BlockIndex = 0;
+/// The voter set of a narrow round.
+pub(super) const NARROW: ValidatorSet = 0;
 
 /// A block that at least one honest validator has echoed.
 #[derive(Clone, Copy, Default)]
@@ -18,8 +20,8 @@ pub(super) struct Block {
     pub view: u8,
     pub round: u8,
     pub parent: BlockIndex,
-    /// The header's choice of the narrow setting.
-    pub selects_narrow: bool,
+    /// The voter set that the header names.
+    pub child_members: ValidatorSet,
     /// Validators that have begun to write their echo.
     pub echoed_by: ValidatorSet,
     /// Those of them that echoed before their activation, and have not accepted the block since.
@@ -93,7 +95,7 @@ pub(super) enum Step {
         validator: u8,
         round: u8,
         parent: BlockIndex,
-        selects_narrow: bool,
+        child_members: ValidatorSet,
     },
     AcceptBlock {
         validator: u8,
@@ -163,8 +165,9 @@ impl Validator {
 }
 
 impl State {
-    /// Returns the state in which view 0 is active everywhere and only the genesis block exists.
-    pub fn new(config: &ModelConfig) -> Self {
+    /// Returns the state in which view 0 is active everywhere and only the genesis block exists. `child_members`
+    /// is the voter set of that view's first round.
+    pub fn new(config: &ModelConfig, child_members: ValidatorSet) -> Self {
         let validator = Validator {
             view: 0,
             is_active: true,
@@ -173,7 +176,10 @@ impl State {
             unread_lock: Lock::GENESIS,
         };
         Self {
-            blocks: vec![Block::default()],
+            blocks: vec![Block {
+                child_members,
+                ..Block::default()
+            }],
             validators: vec![validator; config.get_honest_count()],
             deadlines: Vec::new(),
             arrived_view: 0,

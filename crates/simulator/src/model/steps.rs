@@ -1,7 +1,7 @@
 //! The steps that the adversary can choose in a state.
 
 use super::lock::Lock;
-use super::state::{BlockIndex, Deadline, GENESIS, State, Step, contains_validator};
+use super::state::{BlockIndex, Deadline, GENESIS, NARROW, State, Step, contains_validator};
 use super::{ModelConfig, ModelMutation};
 
 impl State {
@@ -147,12 +147,13 @@ impl State {
                 if !self.is_acceptable_parent(config, validator, round, parent) {
                     continue;
                 }
-                for &selects_narrow in &[false, true][..=usize::from(has_choice)] {
+                let choices = config.iter_voter_sets().chain([NARROW]);
+                for child_members in choices.take(if has_choice { usize::MAX } else { 1 }) {
                     steps.push(Step::AcceptNewBlock {
                         validator,
                         round,
                         parent,
-                        selects_narrow,
+                        child_members,
                     });
                 }
             }

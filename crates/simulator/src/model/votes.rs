@@ -1,17 +1,31 @@
 //! The conditions for votes and fast votes.
 
-use super::state::{BlockIndex, State, ValidatorSet, count_validators};
+use super::state::{BlockIndex, GENESIS, NARROW, State, ValidatorSet, count_validators};
 use super::{ModelConfig, ModelMutation};
 
 impl State {
-    pub fn is_narrow(&self, config: &ModelConfig, index: BlockIndex) -> bool {
+    /// Returns the voter set of a block's round.
+    pub fn get_members(&self, config: &ModelConfig, index: BlockIndex) -> ValidatorSet {
         let block = self.get_block(index);
         match config.mutation {
-            Some(ModelMutation::SelfSelectedSetting) => block.selects_narrow,
-            _ if block.round > 0 => self.get_block(block.parent).selects_narrow,
-            Some(ModelMutation::PreviousRules) => false,
-            _ => block.view > 0 || !config.has_wide_start,
+            Some(ModelMutation::SelfSelectedSetting) => block.child_members,
+            _ if block.round > 0 => self.get_block(block.parent).child_members,
+            Some(ModelMutation::PreviousRules) => config.get_honest_validators(),
+            _ if block.view > 0 => NARROW,
+            _ => self.get_block(GENESIS).child_members,
         }
+    }
+
+    /// Returns the validators that may fast-vote for a block, and how many of them complete a certificate.
+    pub fn get_fast_rule(&self, config: &ModelConfig, index: BlockIndex) -> (ValidatorSet, usize) {
+        let all = config.get_honest_validators();
+        let (voters, members) = match (self.get_members(config, index), config.mutation) {
+            (NARROW, Some(ModelMutation::FastVoteForNarrowBlock)) => (all, all),
+            (NARROW, _) => (NARROW, all),
+            (members, Some(ModelMutation::NonMemberFastVote)) => (all, members),
+            (members, _) => (members, members),
+        };
+        (voters, config.get_honest_fast_quorum(members))
     }
 
     /// Casts every permitted vote and fast vote, and returns whether there was one. They disable
@@ -51,17 +65,20 @@ impl State {
     fn select_fast_voters(&self, config: &ModelConfig, index: BlockIndex) -> ValidatorSet {
         let block = self.get_block(index);
         let parent = self.get_block(block.parent);
-        let is_narrow = self.is_narrow(config, index)
-            && !config.has_mutation(ModelMutation::FastVoteForNarrowBlock);
-        if is_narrow || config.has_mutation(ModelMutation::PreviousRules) {
+        let (voters, _) = self.get_fast_rule(config, index);
+        if voters == NARROW || config.has_mutation(ModelMutation::PreviousRules) {
             return 0;
         }
+        let needs_confirmation = config.has_voter_sets
+            && self.get_members(config, index) != self.get_members(config, block.parent)
+            && !config.has_mutation(ModelMutation::UnconfirmedVoterSetChange);
         let parent_voters = match config.mutation {
             Some(ModelMutation::FastVoteOutOfOrder) => ValidatorSet::MAX,
+            _ if needs_confirmation => 0,
             Some(ModelMutation::NoFastVoteBarrier) => parent.fast_voted_by,
             _ => parent.fast_voted_by & parent.echo_barrier_passed_by,
         };
-        block.echoed_by & (parent_voters | self.select_parent_confirmers(config, index))
+        voters & block.echoed_by & (parent_voters | self.select_parent_confirmers(config, index))
     }
 
     fn select_voters(&self, config: &ModelConfig, index: BlockIndex) -> ValidatorSet {
@@ -70,7 +87,7 @@ impl State {
         let mut voters = block.wait_barrier_passed_by;
         if config.has_mutation(ModelMutation::PreviousRules)
             && count_validators(block.echoed_by)
-                >= config.get_honest_echo_threshold(self.is_narrow(config, index))
+                >= config.get_honest_echo_threshold(self.get_members(config, index) == NARROW)
         {
             voters |= block.echo_barrier_passed_by;
         }
