@@ -17,6 +17,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rand::distr::{Bernoulli, Distribution};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use vatrena_runtime::spawn_thread;
 
 /// The kernel's default for a TUN device.
 const MTU_BYTES: usize = 1_500;
@@ -65,7 +66,9 @@ pub fn run_switch(options: SwitchOptions) -> Result<()> {
     let (sender, results) = channel();
     for source in 0..devices.len() {
         let (devices, sender) = (devices.clone(), sender.clone());
-        thread::spawn(move || sender.send(forward_packets(&devices, source, options, loss)));
+        spawn_thread("switch", move || {
+            _ = sender.send(forward_packets(&devices, source, options, loss));
+        })?;
     }
     results.recv()?.context("cannot forward packets")
 }
