@@ -9,7 +9,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 [limits of access control](access-limits-review.md) argue what cannot be fixed. [Shared limits](limits-that-others-can-exhaust.md) and
 [ambiguous messages](limits-of-selection.md) have what stays open, and what a fix would cost. [Some reproductions](replaced-cases.md) needed a replacement.
 
-[Where the time goes](where-the-time-goes.md) has the phases, the limits and the use of the cores on 64 hosts.
+Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-time-goes-in-0.7.0.md): the phases, the limits and the use of the cores on 64 hosts.
 
 ## Ordering
 
