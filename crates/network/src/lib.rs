@@ -44,6 +44,7 @@ mod record;
 mod send_queue;
 mod send_window;
 mod socket;
+mod socket_input;
 mod socket_options;
 pub mod tls;
 mod usage;

@@ -206,7 +206,7 @@ impl Peer {
                 Interest::WRITABLE
             };
             registry.reregister(connection.transport.get_stream(), Token(index), interest)?;
-            connection.transport.socket.is_readable = true;
+            connection.transport.socket.input.is_readable = true;
         }
         Ok(())
     }
@@ -215,7 +215,7 @@ impl Peer {
         let mut statistics = self.statistics.clone();
         if let Some(connection) = &self.connection {
             statistics.sent_bytes += connection.transport.socket.sent_bytes;
-            statistics.received_bytes += connection.transport.socket.received_bytes;
+            statistics.received_bytes += connection.transport.socket.input.received_bytes;
         }
         statistics
     }

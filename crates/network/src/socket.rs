@@ -1,6 +1,5 @@
 //! Non-blocking TCP sockets that remember their readiness.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
@@ -16,6 +15,7 @@ use crate::error::ConnectionError;
 use crate::hooks::Link;
 use crate::listen::bind_with_options;
 use crate::send_window::{SendWindow, read_tcp_info};
+use crate::socket_input::SocketInput;
 use crate::socket_options::{check_buffer_sizes, configure_socket};
 
 pub(crate) const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
@@ -57,14 +57,9 @@ pub(crate) fn connect_stream(address: SocketAddr, config: &MeshConfig) -> io::Re
 /// A TCP stream that returns `WouldBlock` without a system call while it is known not to be ready.
 pub struct Socket {
     stream: TcpStream,
-    /// Input that precedes the bytes in the kernel.
-    spool: VecDeque<u8>,
-    pub(crate) is_readable: bool,
+    pub(crate) input: SocketInput,
     is_writable: bool,
-    /// The peer has closed or reset the stream, so no further readiness event will come.
-    pub(crate) is_closing: bool,
     pub(crate) sent_bytes: u64,
-    pub(crate) received_bytes: u64,
 }
 
 impl Socket {
@@ -73,21 +68,15 @@ impl Socket {
         configure_socket(&SockRef::from(&stream), remote_address, config)?;
         Ok(Self {
             stream,
-            spool: VecDeque::new(),
-            is_readable: false,
+            input: SocketInput::default(),
             is_writable: false,
-            is_closing: false,
             sent_bytes: 0,
-            received_bytes: 0,
         })
     }
 
-    /// Moves input from the kernel to the spool, until that has `max_bytes`. The next read of the
-    /// stream reports its end or failure.
+    /// See [`SocketInput::fill_spool`].
     pub(crate) fn spool_input(&mut self, max_bytes: usize) {
-        let mut source = (&self.stream).take(max_bytes.saturating_sub(self.spool.len()) as u64);
-        _ = io::copy(&mut source, &mut self.spool);
-        self.is_readable = true;
+        self.input.fill_spool(&self.stream, max_bytes);
     }
 
     /// Returns the count of received segments with data. It wraps.
@@ -116,28 +105,13 @@ impl Socket {
 
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if !self.spool.is_empty() {
-            let byte_count = self.spool.read(buffer)?;
-            self.received_bytes += byte_count as u64;
-            if self.spool.is_empty() {
-                self.spool = VecDeque::new();
-            }
-            return Ok(byte_count);
-        }
-        if !self.is_readable {
-            return Err(ErrorKind::WouldBlock.into());
-        }
-        let result = self.stream.read(buffer);
-        match &result {
-            Ok(byte_count) => {
-                // A short read has drained a stream socket (epoll(7)), so the read that would
-                // return `WouldBlock` is not needed.
-                self.is_readable = *byte_count == buffer.len() || self.is_closing;
-                self.received_bytes += *byte_count as u64;
-            }
-            Err(error) => self.is_readable = error.kind() != ErrorKind::WouldBlock,
-        }
-        result
+        self.input.read_bytes(&self.stream, buffer)
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.input.consume_retained_byte(&self.stream);
     }
 }
 
@@ -193,9 +167,9 @@ impl Transport {
 
     pub(crate) fn handle_readiness(&mut self, event: &Event) {
         let socket = &mut self.socket;
-        socket.is_closing |= event.is_read_closed() || event.is_error();
-        socket.is_readable |= event.is_readable() || socket.is_closing;
-        if !socket.is_writable && (event.is_writable() || socket.is_closing) {
+        socket.input.is_closing |= event.is_read_closed() || event.is_error();
+        socket.input.is_readable |= event.is_readable() || socket.input.is_closing;
+        if !socket.is_writable && (event.is_writable() || socket.input.is_closing) {
             socket.is_writable = true;
             self.has_become_writable = true;
         }
@@ -219,18 +193,17 @@ impl Transport {
 
     /// Returns the bytes that wait in the kernel, spool and link, or `None` if the stream has ended.
     pub(crate) fn get_unread_bytes(&self) -> Option<u64> {
-        let kernel_bytes = rustix::io::ioctl_fionread(&self.socket.stream).ok()?;
+        let socket_bytes = self.socket.input.get_unread_bytes(&self.socket.stream)?;
         let link_bytes = self
             .link
             .as_ref()
             .map_or(0, |link| link.get_buffered_bytes());
-        let buffered_bytes = self.socket.spool.len() + link_bytes;
-        (!self.socket.is_closing).then_some(kernel_bytes + buffered_bytes as u64)
+        Some(socket_bytes + link_bytes as u64)
     }
 
     pub(crate) fn handle_stall(&mut self, duration: Duration) {
         if let Some(link) = &mut self.link {
-            self.socket.is_readable = true;
+            self.socket.input.is_readable = true;
             link.handle_stall(duration);
         }
     }

@@ -322,7 +322,7 @@ impl Handshake {
             HelloState::Incomplete if byte_count == MAX_HANDSHAKE_BYTES => {
                 return Err(ConnectionError::HandshakeTooLong);
             }
-            HelloState::Incomplete if self.transport.socket.is_closing => {
+            HelloState::Incomplete if self.transport.socket.input.is_closing => {
                 return Err(ConnectionError::ClosedByPeer);
             }
             HelloState::Incomplete => return Ok(()),

@@ -61,7 +61,7 @@ impl Mesh {
         if self.shared.config.plane == Plane::Control
             && let Some(connection) = &mut self.peers[peer].connection
         {
-            connection.transport.socket.is_readable = true;
+            connection.transport.socket.input.is_readable = true;
             // The peer may have met a full socket in a stall. That interruption must precede the disconnection.
             self.detect_stall(Duration::ZERO);
             while (self.run_turn(peer, now)).is_ok_and(|turn| turn.has_more_input) {}
