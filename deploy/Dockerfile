@@ -20,6 +20,6 @@ COPY --from=build /source/target/release/vatrena /usr/local/bin/vatrena
 USER 7400:7400
 VOLUME /var/lib/vatrena
 # Control, bulk and API. The operator port, 7403, stays on loopback.
-EXPOSE 7400 7401 7402
+EXPOSE 7400 7400/udp 7401 7402
 ENTRYPOINT ["vatrena"]
 CMD ["node", "--dir", "/var/lib/vatrena", "--log-format", "json"]

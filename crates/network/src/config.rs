@@ -115,6 +115,9 @@ pub struct MeshConfig {
     pub replacement_silence: Duration,
     /// A connection whose socket does not accept all pending bytes for this long is closed.
     pub write_stall_timeout: Option<Duration>,
+    /// The time after a write within which datagrams repeat its bytes, unless TCP has delivered them. `None` opens
+    /// no socket for datagrams.
+    pub repair_duration: Option<Duration>,
     /// Differentiated services code point of outgoing packets.
     pub dscp: u8,
 }
@@ -173,6 +176,7 @@ impl MeshConfig {
             idle_timeout: Duration::from_secs(15),
             replacement_silence: Duration::from_millis(1500),
             write_stall_timeout: None,
+            repair_duration: None,
             dscp: 0,
         }
     }
@@ -199,6 +203,7 @@ impl MeshConfig {
             idle_timeout: (20 * delta).max(Duration::from_secs(2)),
             replacement_silence: 3 * delta,
             write_stall_timeout: Some(delta),
+            repair_duration: Some(delta),
             dscp: CONTROL_DSCP,
             ..Self::new_bulk(chain_id, secret_key, listen_address, peers)
         }

@@ -41,6 +41,7 @@ mod probe;
 mod rate_control;
 mod receiver;
 mod record;
+mod repair;
 mod send_queue;
 mod send_window;
 mod socket;

@@ -12,6 +12,10 @@ pub struct PacketCounts {
     /// Sent segments without data, which are nearly all acknowledgements.
     pub ack_segment_count: u64,
     pub retransmitted_segment_count: u64,
+    /// Sent datagrams, which repeat segments that may be lost.
+    pub datagram_count: u64,
+    /// Received datagrams with bytes that TCP had not delivered.
+    pub useful_datagram_count: u64,
     /// The waits of the mesh's thread.
     pub wake_up_count: u64,
 }

@@ -27,6 +27,8 @@ pub struct PeerStatistics {
     /// TCP payload bytes, including TLS overhead.
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// The control segments to the peer that were lost. Only connections with datagrams count them.
+    pub lost_segment_count: u64,
     pub connection_count: u64,
     /// The transport version that the last connection has negotiated.
     pub transport_version: Option<u8>,
@@ -216,6 +218,9 @@ impl Peer {
         if let Some(connection) = &self.connection {
             statistics.sent_bytes += connection.transport.socket.sent_bytes;
             statistics.received_bytes += connection.transport.socket.input.received_bytes;
+            let repair = connection.transport.socket.repair.as_ref();
+            statistics.lost_segment_count +=
+                repair.map_or(0, |repair| repair.get_lost_segment_count());
         }
         statistics
     }
@@ -244,6 +249,8 @@ impl Peer {
         let delivery_time = self.throttled_until.filter(|_| !self.is_receive_paused);
         [
             connection.transport.get_link_deadline(),
+            (connection.transport.socket.repair.as_ref())
+                .and_then(|repair| repair.get_next_deadline()),
             self.write_deadline,
             delivery_time,
         ]
@@ -264,6 +271,9 @@ impl Peer {
             return Ok(turn);
         };
         connection.transport.advance_link(now)?;
+        if let Some(duration) = shared.config.repair_duration {
+            (connection.transport.socket).repeat_overdue_bytes(duration, now)?;
+        }
         self.throttled_until.take_if(|time| *time <= now);
         if self.is_receive_paused || self.throttled_until.is_some() {
             return Ok(turn);

@@ -2,18 +2,19 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use mio::Interest;
 use mio::event::Event;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::{TcpListener, TcpStream, UdpSocket};
 use socket2::{Domain, SockRef, Type};
 
 use crate::config::{MeshConfig, Plane};
 use crate::error::ConnectionError;
 use crate::hooks::Link;
 use crate::listen::bind_with_options;
+use crate::repair::{DatagramKeys, Repair};
 use crate::send_window::{SendWindow, read_tcp_info};
 use crate::socket_input::SocketInput;
 use crate::socket_options::{check_buffer_sizes, configure_socket};
@@ -58,6 +59,7 @@ pub(crate) fn connect_stream(address: SocketAddr, config: &MeshConfig) -> io::Re
 pub struct Socket {
     stream: TcpStream,
     pub(crate) input: SocketInput,
+    pub(crate) repair: Option<Box<Repair>>,
     is_writable: bool,
     pub(crate) sent_bytes: u64,
 }
@@ -69,8 +71,26 @@ impl Socket {
         Ok(Self {
             stream,
             input: SocketInput::default(),
+            repair: None,
             is_writable: false,
             sent_bytes: 0,
+        })
+    }
+
+    /// Opens the socket for [datagrams](crate::repair), and returns it for its registration.
+    pub(crate) fn start_repair(
+        &mut self,
+        keys: DatagramKeys,
+        config: &MeshConfig,
+        origin: Instant,
+    ) -> io::Result<&mut UdpSocket> {
+        let repair = Repair::new(&self.stream, self.sent_bytes, keys, config, origin)?;
+        Ok(&mut self.repair.insert(repair.into()).socket)
+    }
+
+    pub(crate) fn repeat_overdue_bytes(&mut self, delta: Duration, now: Instant) -> io::Result<()> {
+        (self.repair.as_mut()).map_or(Ok(()), |repair| {
+            repair.repeat_overdue_bytes(&self.stream, delta, now)
         })
     }
 
@@ -105,7 +125,24 @@ impl Socket {
 
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.input.read_bytes(&self.stream, buffer)
+        match (
+            self.input.read_bytes(&self.stream, buffer),
+            &mut self.repair,
+        ) {
+            (Err(error), Some(repair)) if error.kind() == ErrorKind::WouldBlock => {
+                match repair.receive_datagrams(&mut self.input) {
+                    true => self.input.read_bytes(&self.stream, buffer),
+                    false => Err(error),
+                }
+            }
+            (result, _) => result,
+        }
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
     }
 }
 
@@ -127,7 +164,12 @@ impl Write for Socket {
         let result =
             SockRef::from(&self.stream).send_vectored_with_flags(buffers, libc::MSG_NOSIGNAL);
         match &result {
-            Ok(byte_count) => self.sent_bytes += *byte_count as u64,
+            &Ok(byte_count) => {
+                self.sent_bytes += byte_count as u64;
+                if let Some(repair) = &mut self.repair {
+                    repair.record_write(buffers, byte_count);
+                }
+            }
             Err(error) => self.is_writable = error.kind() != ErrorKind::WouldBlock,
         }
         result

@@ -4,6 +4,8 @@
 //! write. A lock and a commit vote are two such segments, so each block would cost one more packet on every link.
 //! A control socket therefore peeks at its input, and leaves the last byte in the kernel. The acknowledgement then
 //! travels with the next write, or after the kernel's 40 ms.
+//!
+//! The bytes of a [datagram](crate::repair) enter here too, and their copies in the kernel are skipped.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
@@ -12,6 +14,8 @@ use mio::net::TcpStream;
 
 /// The size of one read into the spool.
 const SPOOL_READ_BYTES: usize = 16 << 10;
+/// Datagrams may be this far ahead of TCP. That bounds the input that is skipped at no charge to the peer.
+const MAX_REPEATED_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct SocketInput {
@@ -79,6 +83,17 @@ impl SocketInput {
             false => 0,
         };
         Ok((byte_count, consumed_bytes))
+    }
+
+    /// Takes a copy of the stream's `bytes` at `offset`, if they continue it. Returns whether any of them were new.
+    pub(crate) fn insert_bytes(&mut self, offset: u64, bytes: &[u8]) -> bool {
+        let known_bytes = (self.received_bytes + self.spool.len() as u64).checked_sub(offset);
+        let new_bytes = (known_bytes.and_then(|count| bytes.get(usize::try_from(count).ok()?..)))
+            .filter(|_| self.repeated_bytes < MAX_REPEATED_BYTES)
+            .unwrap_or_default();
+        self.spool.extend(new_bytes);
+        self.repeated_bytes += new_bytes.len();
+        !new_bytes.is_empty()
     }
 
     /// Moves input from the kernel to the spool, until that has `max_bytes`. The next read of the

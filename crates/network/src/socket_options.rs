@@ -28,17 +28,27 @@ pub(crate) fn configure_socket(
 ) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     select_congestion_control(socket);
+    set_traffic_class(socket, address, config)?;
+    match config.plane {
+        Plane::Control => socket.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES),
+        Plane::Bulk => socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES),
+    }
+}
+
+/// Selects the queues that the packets of the socket take, in this host and in routers.
+pub(crate) fn set_traffic_class(
+    socket: &SockRef<'_>,
+    address: SocketAddr,
+    config: &MeshConfig,
+) -> io::Result<()> {
     let traffic_class = u32::from(config.dscp) << 2;
     match address.ip().to_canonical().is_ipv4() {
         true => socket.set_tos_v4(traffic_class)?,
         false => socket.set_tclass_v6(traffic_class)?,
     }
     match config.plane {
-        Plane::Control => {
-            socket.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?;
-            socket.set_priority(CONTROL_SOCKET_PRIORITY)
-        }
-        Plane::Bulk => socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES),
+        Plane::Control => socket.set_priority(CONTROL_SOCKET_PRIORITY),
+        Plane::Bulk => Ok(()),
     }
 }
 

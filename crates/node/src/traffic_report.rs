@@ -9,6 +9,7 @@ use vatrena_replica::control_plane::MessageCounts;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficReport {
     /// Sent TCP segments: those with `data`, those that were `retransmitted` among them, and those with only an `ack`.
+    /// Also each sent `datagram`, and the received ones that `repaired` a loss.
     pub segment_counts: BTreeMap<String, u64>,
     pub wake_up_count: u64,
     /// By type. Only the control plane counts messages.
@@ -22,6 +23,8 @@ impl TrafficReport {
             ("data", packets.data_segment_count),
             ("ack", packets.ack_segment_count),
             ("retransmitted", packets.retransmitted_segment_count),
+            ("datagram", packets.datagram_count),
+            ("repaired", packets.useful_datagram_count),
         ];
         let messages = (messages.0.iter()).map(|(&name, entry)| (name.to_owned(), entry));
         Self {

@@ -5,7 +5,7 @@ use std::time::Instant;
 use mio::Token;
 use tracing::{debug, info};
 
-use super::{Event, Mesh};
+use super::{Event, FIRST_DATAGRAM_TOKEN, Mesh};
 use crate::connection::Connection;
 use crate::connector::{Authenticated, HandshakeOutcome};
 use crate::error::ConnectionError;
@@ -149,7 +149,11 @@ impl Mesh {
     fn install_connection(&mut self, stream: Authenticated, now: Instant) {
         let peer = stream.peer;
         self.connection_limiters[peer].consume_tokens(self.shared.clock.get_elapsed(now), 1);
-        let connection = Connection::new(stream, now, &self.shared);
+        let mut connection = Connection::new(stream, now, &self.shared);
+        let token = Token(FIRST_DATAGRAM_TOKEN + peer);
+        if let Err(error) = connection.start_repair(&self.shared, self.poll.registry(), token) {
+            info!(peer, %error, "cannot open a UDP socket, so only TCP repairs lost control packets");
+        }
         self.peers[peer].statistics.transport_version = Some(connection.transport_version);
         self.peers[peer].connection = Some(connection);
         self.is_allocation_due = true;

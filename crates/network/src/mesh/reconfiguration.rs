@@ -97,7 +97,7 @@ impl Mesh {
             );
             peer
         });
-        self.readiness_events = Events::with_capacity(peer_count + 1);
+        self.readiness_events = Events::with_capacity(2 * peer_count + 1);
         self.connection_limiters
             .resize(peer_count, RateLimiter::new(CONNECTION_LIMIT));
         self.deadlines.resize(peer_count, None);

@@ -4,6 +4,7 @@ mod barrier;
 mod floods;
 mod handshakes;
 mod link_budget;
+mod lost_packets;
 mod pacing;
 mod raw_peer;
 mod support;

@@ -232,7 +232,7 @@ fn list_tables(report: &StatusReport) -> Vec<Vec<Row<'_>>> {
             ("batch_bytes", "Bytes of batches. Sent: direct as the owner, relayed, served on request from the peer's credit, served_spare from spare capacity; shed is not relayed for lack of capacity. Received: pushed and fetched as the first copy, duplicate, discarded. Estimated requests: declined, timed_out, hedged", Value::Counter(size_bytes)),
         ])).collect(),
         report.iter_traffic().flat_map(|(plane, traffic)| traffic.segment_counts.iter().map(move |(kind, &count)| ([label("plane", &plane), label("kind", kind)].concat(), vec![
-            ("sent_segments", "TCP segments to peers: those with data, the retransmitted ones among them, and those with only an ack", Value::Counter(count)),
+            ("sent_segments", "TCP segments to peers: those with data, the retransmitted ones among them, and those with only an ack. Also sent datagrams, and received ones that repaired a loss", Value::Counter(count)),
         ]))).collect(),
         report.iter_traffic().map(|(plane, traffic)| (label("plane", &plane), vec![
             ("wake_ups", "Wake-ups of the plane's thread", Value::Counter(traffic.wake_up_count)),
