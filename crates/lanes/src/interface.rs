@@ -17,8 +17,8 @@ pub enum RemovedRule {
     AuthenticatedAncestors,
     /// Requests for ancestors cannot keep ordered batches from being requested.
     SeparateAncestorBudget,
-    /// A lane's batches are held only as fast as its earlier ones spread.
-    SpreadWindow,
+    /// A lane's batches are held only while its window has room.
+    LaneWindow,
 }
 
 #[derive(Debug, Clone)]
@@ -122,6 +122,8 @@ pub enum Input<L> {
     Finalized(BlockHeader),
     /// The finalized header at [`crate::Lanes::get_next_block_height`].
     NextBlock(BlockHeader),
+    /// The results of the block at this height have a certificate. This node may not know the block yet.
+    Certified(Height),
     /// The batch passed [`Action::Verify`], and is synced to disk.
     Stored(BatchId, L),
     /// The batch failed [`Action::Verify`].

@@ -126,8 +126,7 @@ pub enum Message {
     Status(Status),
     /// From a follower, repeatedly: asks for the batches of each block that the receiver assembles from now on.
     Subscription,
-    /// Accompanies each status while the sender's disk has little room left for the receiver's lane. A node of
-    /// transport version 1 ignores it.
+    /// Accompanies each status while the sender's disk has little room left for the receiver's lane.
     DiskShareExhausted,
 }
 

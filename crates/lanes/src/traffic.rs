@@ -75,8 +75,6 @@ pub struct Traffic {
     wait_times: [Duration; FetchLimit::ALL.len()],
     /// The requests that a source has neither answered nor declined.
     pub pending_request_count: usize,
-    /// The share of the paced rate at which blocks are ordered while many validators lack them.
-    pub starvation_share: f64,
 }
 
 impl Traffic {

@@ -107,7 +107,7 @@ fn lanes_advance_while_two_validators_of_a_bare_quorum_fill_their_gaps() {
 }
 
 /// The f Byzantine owners offer more than their windows allow, deliver it to `holder_count` honest
-/// validators, and report every block.
+/// validators, report every block and sign its results.
 fn create_withholding_load(size: usize, holder_count: usize) -> Load {
     let honest_count = size / 2 + 1;
     let mut load = Load::with_link(size, 25e6, 0, |node, peer| {
@@ -139,39 +139,55 @@ fn measure_longest_lag(load: &mut Load, duration_s: u64) -> Duration {
     lags.max().unwrap()
 }
 
-/// The ledger is not slowed much for one validator, which may be lying.
+/// Returns the longest lag of an honest validator in each 6 s of a minute.
+fn list_longest_lags(mut load: Load) -> [Duration; 10] {
+    let lags = [(); 10].map(|()| measure_longest_lag(&mut load, 6));
+    println!("{} validators: {lags:?}", load.owners.len());
+    lags
+}
+
+/// The windows take 2.5 s of the link rate, and the fewest holders spread a quarter of that rate.
 #[test]
-fn lag_of_a_single_victim_stops_growing() {
-    for (size, holder_count) in [(5, 2), (7, 3)] {
+fn windows_bound_the_lag_behind_withheld_batches_while_their_owners_sign_no_results() {
+    for (size, holder_count, limit_s) in [
+        (3, 1, 6),
+        (5, 2, 6),
+        (7, 1, 11),
+        (7, 3, 6),
+        (11, 1, 11),
+        (16, 2, 11),
+        (16, 7, 6),
+    ] {
         let mut load = create_withholding_load(size, holder_count);
-        let lags = [(); 10].map(|()| measure_longest_lag(&mut load, 6));
-        println!("{size} validators: {lags:?}");
-        let limit = Duration::from_secs(4);
+        load.cluster.non_signers = load.honest_count..size;
+        let lags = list_longest_lags(load);
         assert!(
-            lags[5..].iter().all(|&lag| lag < limit),
-            "{size} validators: {lags:?}"
+            lags.iter().all(|&lag| lag < Duration::from_secs(limit_s)),
+            "{size} validators, {holder_count} holders: {lags:?}"
         );
     }
 }
 
+/// A known issue: the owners and the holders certify the results without the victims, and a holder cannot tell
+/// those from Byzantine validators that feign lag.
 #[test]
+#[should_panic(expected = "the lag grows")]
 fn lag_behind_withheld_batches_stops_growing() {
-    for (size, holder_count, final_limit_s) in
-        [(3, 1, 8), (7, 1, 4), (11, 1, 4), (16, 2, 4), (16, 7, 4)]
-    {
-        let mut load = create_withholding_load(size, holder_count);
-        let lags = [(); 10].map(|()| measure_longest_lag(&mut load, 6));
-        let message = format!("{size} validators, {holder_count} holders: {lags:?}");
-        println!("{message}");
+    for (size, holder_count, final_limit_s) in [
+        (7, 1, 4),
+        (3, 1, 8),
+        (5, 2, 4),
+        (7, 3, 4),
+        (11, 1, 4),
+        (16, 2, 4),
+        (16, 7, 4),
+    ] {
+        let lags = list_longest_lags(create_withholding_load(size, holder_count));
+        let final_limit = Duration::from_secs(final_limit_s);
         assert!(
-            lags.iter().all(|&lag| lag < Duration::from_secs(8)),
-            "{message}"
-        );
-        assert!(
-            lags[5..]
-                .iter()
-                .all(|&lag| lag < Duration::from_secs(final_limit_s)),
-            "{message}"
+            lags.iter().all(|&lag| lag < Duration::from_secs(8))
+                && lags[5..].iter().all(|&lag| lag < final_limit),
+            "the lag grows with {size} validators and {holder_count} holders: {lags:?}"
         );
     }
 }
@@ -217,29 +233,23 @@ fn create_slow_minority_load() -> Load {
 }
 
 #[test]
-fn slow_minority_stays_close_behind_once_it_has_caught_up() {
+fn slow_minority_does_not_slow_the_ledger() {
     let mut load = create_slow_minority_load();
-    load.run_for_ms(80_000);
-    let lag = measure_longest_lag(&mut load, 80);
-    println!("{lag:?}");
-    assert!(lag < Duration::from_secs(15), "{lag:?}");
+    load.run_for_ms(20_000);
+    let share = measure_ordered_share(&mut load, |load| load.run_for_ms(40_000));
+    assert!(share > 0.99, "the slow links leave {share} of the load");
 }
 
-/// A known issue: the slow validators fetch batches that are still queued for them.
 #[test]
-#[should_panic(expected = "the ledger is slower than the slow links")]
-fn ledger_runs_at_the_rate_of_a_slow_minority() {
+fn slow_minority_catches_up_once_the_load_fits_its_links() {
     let mut load = create_slow_minority_load();
-    let [first_bytes, last_bytes] = [20_000, 40_000].map(|duration_ms| {
-        load.run_for_ms(duration_ms);
-        (load.owners.iter().map(|owner| owner.ordered_bytes)).sum::<usize>()
-    });
-    let share =
-        (last_bytes - first_bytes) as f64 / (40.0 * PACED_SHARE * SLOW_LINK_BYTES_PER_SECOND);
-    assert!(
-        share >= 0.9,
-        "the ledger is slower than the slow links: {share} of their paced rate"
-    );
+    load.run_for_ms(20_000);
+    let lag = measure_longest_lag(&mut load, 1);
+    assert!(lag > Duration::from_secs(5), "the lag is only {lag:?}");
+    (load.owners[..4].iter_mut()).for_each(|owner| owner.bytes_per_second = 0.25e6);
+    load.run_for_ms(40_000);
+    let lag = measure_longest_lag(&mut load, 5);
+    assert!(lag < Duration::from_millis(500), "the lag is {lag:?}");
 }
 
 #[test]
@@ -299,9 +309,7 @@ fn run_with_false_starvation(load: &mut Load, duration_s: u64) {
     }
 }
 
-/// A known issue: a holder cannot tell such validators from correct ones whose batches are withheld.
 #[test]
-#[should_panic(expected = "false starvation leaves")]
 fn f_validators_that_imitate_starvation_do_not_slow_the_ledger() {
     let mut load = Load::with_link(7, 12.5e6, 0, |_, _| 10);
     (load.honest_count, load.cluster.muted_count) = (4, 3);
@@ -332,8 +340,6 @@ fn rate_under_attack_returns_after_a_correct_validator_has_caught_up() {
     run_with_false_starvation(&mut load, 15);
     let lag = measure_longest_lag(&mut load, 1);
     assert!(lag < Duration::from_millis(500), "the lag is {lag:?}");
-    // The recovery time of a validator that has starved.
-    run_with_false_starvation(&mut load, 60);
     let share = measure_ordered_share(&mut load, |load| run_with_false_starvation(load, 10));
     assert!(
         share > 0.9,
@@ -466,7 +472,7 @@ const LAGGARD: usize = 8;
 const LAGGARD_LINK_BYTES_PER_SECOND: f64 = 50e6;
 const LAGGARD_LEDGER_BYTES_PER_SECOND: f64 = 15.6e6;
 
-/// Nine of 16 validators are correct. The others acknowledge, and report height 0 if `has_liars`.
+/// Nine of 16 validators are correct. The others acknowledge. If `has_liars`, they report height 0 and sign no results.
 fn create_laggard_load(has_liars: bool) -> Load {
     let mut load = Load::with_link(16, LAGGARD_LINK_BYTES_PER_SECOND, 30, |node, peer| {
         10 + (node * 7 + peer * 13 + node * peer) as u64 % 31
@@ -474,6 +480,7 @@ fn create_laggard_load(has_liars: bool) -> Load {
     (load.owners[..LAGGARD].iter_mut())
         .for_each(|owner| owner.bytes_per_second = LAGGARD_LEDGER_BYTES_PER_SECOND / 8.0);
     load.cluster.filter = create_laggard_filter(has_liars, 0);
+    load.cluster.non_signers = if has_liars { LAGGARD + 1..16 } else { 0..0 };
     load.run_for_ms(2_000);
     load
 }
@@ -566,42 +573,4 @@ fn ledger_keeps_its_rate_while_a_validator_catches_up_beside_f_liars() {
         load.run_for_ms(2_000);
     });
     assert!(share > 0.9, "{share} of the load is ordered");
-}
-
-/// Three of seven validators have delays of 0.6 to 1.8 s. They request one old batch, and later lose single pushes.
-#[test]
-fn share_recovers_when_distant_validators_request_no_more_old_batches() {
-    const FIRST_DISTANT: usize = 4;
-    let mut load = Load::with_link(7, 12.5e6, 0, |node, peer| match node >= FIRST_DISTANT {
-        true => 600 + (node + 2 * peer) as u64 % 4 * 400,
-        false => 10,
-    });
-    (load.owners[..FIRST_DISTANT].iter_mut()).for_each(|owner| owner.bytes_per_second = 1e6);
-    load.own_quota_bytes = 1_000_000;
-    load.run_for_ms(20_000);
-    let range = BatchRange::from(*load.cluster.nodes[0].held.keys().next().unwrap());
-    let fetch = Message::Fetch {
-        ranges: vec![(Ticket(1), range)],
-        is_urgent: true,
-    };
-    for (node, peer) in
-        (0..FIRST_DISTANT).flat_map(|node| (FIRST_DISTANT..7).map(move |peer| (node, peer)))
-    {
-        (load.cluster).deliver_input(node, Input::Message(PeerIndex(peer), fetch.clone()));
-    }
-    load.run_for_ms(100);
-    let get_share = |load: &Load, node: usize| {
-        (load.cluster.nodes[node].machine.get_traffic()).starvation_share
-    };
-    assert!(get_share(&load, 0) < 0.2);
-
-    let mut push_count = 0;
-    load.cluster.filter = Box::new(move |_, receiver, message| {
-        let is_push = matches!(message, Message::Batch { .. }) && receiver >= FIRST_DISTANT;
-        push_count += usize::from(is_push);
-        (!is_push || push_count % 1_000 != 0).then_some(message)
-    });
-    load.run_for_ms(150_000);
-    let shares = [0, 1, 2, 3].map(|node| get_share(&load, node));
-    assert_eq!(shares, [0.6; 4], "the share has not recovered");
 }

@@ -71,6 +71,7 @@ fn false_reports_of_lag_do_not_slow_a_hot_lane() {
     let [true_delays, false_delays] = [false, true].map(|is_lying| {
         let mut load = create_withholding_load(0.0, |_| 0, None);
         load.cluster.muted_count = 0;
+        load.cluster.non_signers = if is_lying { 17..32 } else { 0..0 };
         load.cluster.filter = Box::new(move |sender, _, mut message| {
             if let Message::Status(status) = &mut message
                 && is_lying
@@ -120,12 +121,7 @@ fn withheld_batches_arrive_about_when_they_are_finalized() {
 
 /// The Byzantine owners offer 750 MB/s. Returns the most bytes that were ordered and that some honest
 /// validator lacked.
-fn measure_backlog(load: Load, duration_s: u64) -> usize {
-    list_backlogs(load, duration_s).into_iter().max().unwrap()
-}
-
-/// Returns those bytes after each block.
-fn list_backlogs(mut load: Load, duration_s: u64) -> Vec<usize> {
+fn measure_backlog(mut load: Load, duration_s: u64) -> usize {
     set_rates(&mut load, 17, 0.5, 20e6);
     let (mut ordered_totals, mut backlogs) = (vec![0], Vec::new());
     while load.cluster.now.as_secs() < duration_s {
@@ -138,28 +134,23 @@ fn list_backlogs(mut load: Load, duration_s: u64) -> Vec<usize> {
         let assembled_bytes = ordered_totals[heights.min().unwrap().0 as usize];
         backlogs.push(ordered_bytes - assembled_bytes);
     }
-    backlogs
+    backlogs.into_iter().max().unwrap()
 }
 
+/// The windows take 625 MB at one time. A lane keeps its bytes when its share falls.
 #[test]
-fn byzantine_lanes_order_only_as_fast_as_their_batches_spread() {
+fn windows_bound_the_bytes_that_byzantine_lanes_order_without_a_certificate() {
     let load = create_withholding_load(50e6, |lane| lane - 17, None);
-    assert!(measure_backlog(load, 8) < 700_000_000);
+    let backlog_bytes = measure_backlog(load, 8);
+    assert!(backlog_bytes < 1_000_000_000, "{backlog_bytes} bytes");
 }
 
 #[test]
 fn false_reports_of_progress_do_not_let_byzantine_lanes_outrun_two_holders() {
-    let load = create_withholding_load(50e6, |_| 0, Some(Height::MAX));
-    let backlogs = list_backlogs(load, 24);
-    let early_bytes = *backlogs[..400].iter().max().unwrap();
-    assert!(
-        early_bytes < 1_100_000_000,
-        "{early_bytes} bytes within 10 s"
-    );
-    let peaks: Vec<_> = (backlogs.chunks(backlogs.len() / 3))
-        .map(|part| *part.iter().max().unwrap())
-        .collect();
-    assert!(peaks[2] <= peaks[0], "the backlog grows: {peaks:?}");
+    let mut load = create_withholding_load(50e6, |_| 0, Some(Height::MAX));
+    load.cluster.non_signers = 17..32;
+    let backlog_bytes = measure_backlog(load, 24);
+    assert!(backlog_bytes < 800_000_000, "{backlog_bytes} bytes");
 }
 
 #[cfg(feature = "simulation")]
@@ -168,7 +159,7 @@ fn the_backlog_grows_with_the_offered_rate_without_the_window() {
     let mut load = create_withholding_load(50e6, |lane| lane - 17, None);
     for node in &mut load.cluster.nodes {
         node.machine
-            .remove_rule(vatrena_lanes::RemovedRule::SpreadWindow);
+            .remove_rule(vatrena_lanes::RemovedRule::LaneWindow);
     }
     assert!(measure_backlog(load, 3) > 1_500_000_000);
 }

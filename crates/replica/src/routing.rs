@@ -97,6 +97,8 @@ pub enum Channel {
 pub enum BulkInput {
     /// The newest finalized header.
     Finalized(BlockHeader),
+    /// The newest block whose results have a certificate.
+    Certified(Height),
     /// The block store's contiguous height has risen.
     BlocksStored,
     /// The block with `timestamp_ms` orders `batch`, which has a transaction with an invalid signature.

@@ -26,6 +26,7 @@ use self::{
 
 pub const LINK_DELAY: Duration = Duration::from_millis(20);
 const TICK: Duration = Duration::from_millis(1);
+const CERTIFICATION_INTERVAL_MS: u128 = 10;
 const STALL_PERIOD_MS: u128 = 500;
 /// The answer to a request for 256 headers.
 const HEADER_CHUNK_BYTES: usize = 129_000;
@@ -71,6 +72,11 @@ pub struct Cluster {
     /// The addresses of the batches whose bodies are padding, which pass verification unread.
     padded_batches: BTreeSet<usize>,
     false_height: Option<Height>,
+    /// The validators that sign no results, whatever they report.
+    pub non_signers: Range<usize>,
+    /// For each validator, the highest block whose results it has signed.
+    signed_heights: Vec<Height>,
+    pub certified_height: Height,
     link_bytes_per_second: f64,
     payment: Transaction,
     pub now: Duration,
@@ -100,6 +106,9 @@ impl Cluster {
             slow_disks: BTreeMap::new(),
             header_requesters: 0..0,
             false_height: None,
+            non_signers: 0..0,
+            signed_heights: vec![Height(0); size],
+            certified_height: Height(0),
             invalid_batches: BTreeSet::new(),
             padded_batches: BTreeSet::new(),
             link_bytes_per_second,
@@ -187,7 +196,8 @@ impl Cluster {
         self.deliver_input(receiver, Input::Message(PeerIndex(sender), message));
     }
 
-    /// Has the muted validators report `assembled_height` from now on, as their only message.
+    /// Has the muted validators report `assembled_height` from now on, as their only message on the
+    /// bulk plane, and sign the results up to it.
     pub fn set_false_height(&mut self, assembled_height: Height) {
         self.false_height = Some(assembled_height);
         self.send_false_heights();
@@ -302,8 +312,38 @@ impl Cluster {
                     .push((receiver, input));
             }
             self.now += TICK;
+            if self
+                .now
+                .as_millis()
+                .is_multiple_of(CERTIFICATION_INTERVAL_MS)
+            {
+                self.certify_blocks();
+            }
             if self.now.as_millis().is_multiple_of(200) {
                 self.send_false_heights();
+            }
+        }
+    }
+
+    /// Execution takes no time, so a block has a certificate once a quorum of signers has assembled it.
+    fn certify_blocks(&mut self) {
+        let running_count = self.nodes.len() - self.muted_count;
+        for (index, signed_height) in self.signed_heights.iter_mut().enumerate() {
+            if self.non_signers.contains(&index) || self.links.isolated_nodes.contains(&index) {
+                continue;
+            }
+            *signed_height = match index < running_count {
+                true => self.nodes[index].assembled_height,
+                false => self.false_height.unwrap_or(*signed_height),
+            };
+        }
+        let mut heights = self.signed_heights.clone();
+        heights.sort_unstable();
+        let quorum_height = heights[heights.len() - self.network.committee.get_quorum()];
+        self.certified_height = self.certified_height.max(quorum_height);
+        for index in 0..running_count {
+            if !self.links.isolated_nodes.contains(&index) {
+                self.deliver_input(index, Input::Certified(self.certified_height));
             }
         }
     }

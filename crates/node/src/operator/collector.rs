@@ -311,7 +311,6 @@ impl StatusCollector {
                 .map(|(limit, time)| (limit.to_owned(), time.as_millis() as u64))
                 .collect(),
             pending_fetch_count: traffic.pending_request_count as u64,
-            starvation_percent: (100.0 * traffic.starvation_share).round() as u64,
             bulk_bytes_sent: status.bulk_bytes_sent.get(),
             bulk_bytes_received: status.bulk_bytes_received.get(),
             bulk_traffic: crate::TrafficReport::new(

@@ -91,7 +91,6 @@ fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
         ("finality_age_seconds", "Time since a block was finalized", Value::from_milliseconds(report.finality_age_ms)),
         ("assembly_lag_seconds", "How long a finalized block has waited for its data", Value::from_milliseconds(report.waits.assembly_ms)),
         ("pending_fetches", "Requests for batches that a source has neither answered nor declined", Value::from_integer(report.pending_fetch_count)),
-        ("starvation_ratio", "Share of the paced rate at which blocks are ordered while many validators lack them; it falls while they wait for old batches", Value::Gauge(report.starvation_percent as f64 / 100.0)),
         ("execution_lag_seconds", "How long a stored block has waited for execution", Value::from_milliseconds(report.waits.execution_ms)),
         ("certification_lag_seconds", "How long an executed block has waited for its result certificate", Value::from_milliseconds(report.waits.certification_ms)),
         ("own_stall_seconds", "Longest pause of this node in the last 10 s", Value::from_milliseconds(report.own_stall_ms)),

@@ -115,9 +115,6 @@ pub struct StatusReport {
     /// The requests for batches that a source has neither answered nor declined.
     #[serde(default)]
     pub pending_fetch_count: u64,
-    /// The percentage of the paced rate at which blocks are ordered while many validators lack them.
-    #[serde(default)]
-    pub starvation_percent: u64,
     /// This and the next three fields describe the volume of `data/batches`.
     pub disk_available_bytes: u64,
     pub disk_total_bytes: u64,

@@ -302,6 +302,7 @@ impl<L: Copy> BulkPlane<L> {
                 self.recent_headers.push_back(header.clone());
                 Some(lanes::Input::Finalized(header))
             }
+            BulkInput::Certified(height) => Some(lanes::Input::Certified(height)),
             BulkInput::Forgery {
                 batch,
                 timestamp_ms,

@@ -13,6 +13,7 @@ use vatrena_types::{
 use super::{
     Action, CertifierError, Config, Divergence, Input, LogProgress, MAX_BACKLOG_BLOCKS,
     RecordStore, Request,
+    certified_height::CertifiedHeight,
     fetcher::{Fetcher, HeightRange, MissingHeight},
     messages::{
         BulkMessage, HeaderSignature, MAX_BROADCAST_SIGNATURES, MAX_RESPONSE_BLOCKS,
@@ -21,7 +22,7 @@ use super::{
     rounds::Rounds,
     subscription::Subscription,
 };
-use crate::routing::{ControlInput, ExecutionInput, PeerEvent};
+use crate::routing::{BulkInput, ControlInput, ExecutionInput, PeerEvent};
 
 /// Signatures and certificates are kept for this many heights above the complete height: at most
 /// 17 MB with 64 validators.
@@ -88,6 +89,7 @@ pub struct Certifier {
     subscribers: Subscribers,
     result_rounds: Rounds<ResultHeader>,
     state_rounds: Rounds<StateHeader>,
+    certified_height: CertifiedHeight,
     complete_height: Height,
     /// The blocks that follow `complete_height`.
     certified_blocks: VecDeque<PendingBlock<Arc<SettledBlock>>>,
@@ -117,6 +119,7 @@ impl Certifier {
             fetcher: Fetcher::new(&sources, rotation, get_retry_delay(&config)),
             result_rounds: Rounds::new(signers.clone()),
             state_rounds: Rounds::new(signers),
+            certified_height: CertifiedHeight::default(),
             complete_height,
             certified_blocks: VecDeque::new(),
             executed_blocks: VecDeque::new(),
@@ -149,6 +152,7 @@ impl Certifier {
         let signers = Arc::new(config.committee.extend_to_earlier_blocks());
         self.result_rounds.enter_epoch(signers.clone());
         self.state_rounds.enter_epoch(signers);
+        self.certified_height.enter_epoch();
         self.recertification = config.role.get_signer().map(Recertification::new);
         let is_next = config.committee.get_epoch() == self.config.committee.get_epoch() + 1;
         self.previous_signer = self.config.role.get_signer().filter(|_| is_next).cloned();
@@ -255,6 +259,7 @@ impl Certifier {
         self.recertify_blocks(now, progress);
         self.broadcast_signatures(now);
         self.publish_certified_blocks();
+        self.report_certified_height();
         let certificates = self.complete_blocks(store)?;
         self.push_certificates(now, certificates, progress);
         if !self.config.role.is_validator() && self.subscription.poll_renewal(now) {
@@ -461,6 +466,9 @@ impl Certifier {
             signature,
         } in signatures.iter().take(MAX_RESPONSE_SIGNATURES)
         {
+            if subject == Subject::Results {
+                (self.certified_height).record_signature(&self.config.committee, validator, height);
+            }
             match subject {
                 _ if !self.is_in_window(height) => {}
                 Subject::Results => self
@@ -570,6 +578,18 @@ impl Certifier {
         }
     }
 
+    fn report_certified_height(&mut self) {
+        let height = self.result_rounds.find_certified_height();
+        (self.certified_height).record_certificate(height.unwrap_or(self.complete_height));
+        let quorum = self.config.committee.get_quorum();
+        let height = (self.certified_height).poll_height(quorum, self.get_executed_height());
+        (self.actions).extend(height.map(BulkInput::Certified).map(Action::Bulk));
+    }
+
+    fn get_executed_height(&self) -> Height {
+        self.complete_height + (self.certified_blocks.len() + self.executed_blocks.len()) as u64
+    }
+
     /// Returns the certificates of the blocks that it has completed.
     fn complete_blocks<S: RecordStore>(
         &mut self,
@@ -628,14 +648,12 @@ impl Certifier {
         stored_height: Height,
     ) -> Option<MissingHeight> {
         let assembled_height = progress.assembled_height;
-        let executed_count = self.certified_blocks.len() + self.executed_blocks.len();
         let window_height = self.complete_height + WINDOW_BLOCKS - u64::from(MAX_RESPONSE_BLOCKS);
         let last_height = assembled_height.min(window_height);
         let height =
             Height::iter_range(self.complete_height + 1..=last_height).find(|&height| {
                 // During a replay, the certificates are read from the result store when the block is executed.
-                let expects_stored = height <= stored_height
-                    && height > self.complete_height + executed_count as u64;
+                let expects_stored = height <= stored_height && height > self.get_executed_height();
                 (self.result_rounds.lacks_quorum(height) && !expects_stored)
                     || self.state_rounds.awaits_signatures(height)
             })?;

@@ -4,6 +4,7 @@
 //! its state, if it is a checkpoint, has q signatures too and its record is in the result store.
 //! [`Certifier`] signs and collects; [`ResultServer`] answers peers.
 
+mod certified_height;
 mod certifier;
 mod fetcher;
 pub mod messages;

@@ -181,6 +181,12 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
             .is_some_and(|round| round.certificate.is_some())
     }
 
+    /// Returns the highest height that has a certificate.
+    pub fn find_certified_height(&self) -> Option<Height> {
+        let mut rounds = self.rounds.iter();
+        (rounds.rfind(|(_, round)| round.certificate.is_some())).map(|(&height, _)| height)
+    }
+
     /// Returns the certificate once it is known to be on this node's own header.
     pub fn get_agreed_certificate(&self, height: Height) -> Option<&Arc<Certificate<T>>> {
         self.rounds
