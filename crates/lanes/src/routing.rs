@@ -290,8 +290,10 @@ impl Draw<'_> {
             other_count > 0 && copy_count >= contributor_count,
         ));
         let relayed_count = (contributor_count + other_relay_count).saturating_sub(copy_count);
-        let relay_count =
-            ((relayed_count as f64).sqrt().ceil() as usize).min(copy_count - other_relay_count);
+        // A single copy goes to a contributor, since any peer can become one of the others by sending statuses.
+        let max_relay_count = (copy_count - other_relay_count).max(1);
+        let relay_count = ((relayed_count as f64).sqrt().ceil() as usize).min(max_relay_count);
+        let other_relay_count = other_relay_count.min(copy_count - relay_count);
         [
             (true, relay_count, relayed_count),
             (false, other_relay_count, other_count),
