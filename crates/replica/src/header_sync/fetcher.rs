@@ -15,7 +15,7 @@ use crate::{routing::PeerEvent, sources::Sources};
 
 /// Chunks that are being fetched at one time, not counting hedged duplicates.
 const WINDOW_CHUNK_COUNT: usize = 8;
-/// Added to a peer's response timeout to give the time after which the peer's answer is ignored, and it may be asked again.
+/// Added to a peer's response timeout to give the time after which it may be asked again.
 /// A full queue can drop an answer, so for a range this starts low, and doubles on each expiry.
 const EXPIRY_MARGINS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(10);
 /// The pause before the next request to a peer that lacked blocks. It doubles on each repeat.
@@ -40,6 +40,8 @@ struct Source {
     range_allowed_at: Duration,
     tail_allowed_at: Duration,
     range: Option<Outstanding>,
+    /// The last range request that has expired. On a narrow link, its answer may still be the first to arrive.
+    expired_range: Option<Outstanding>,
     tail: Option<Outstanding>,
 }
 
@@ -97,7 +99,8 @@ impl Fetcher {
             if !self.expected_ranges.remove_peer(peer).is_empty() {
                 self.table.record_outcome(now, peer, Outcome::TimedOut);
             }
-            (self.sources[peer].range, self.sources[peer].tail) = (None, None);
+            let source = &mut self.sources[peer];
+            (source.range, source.expired_range, source.tail) = (None, None, None);
         }
     }
 
@@ -114,13 +117,15 @@ impl Fetcher {
         if tail.is_some_and(|tail| matches!(tail.request.query, Query::Tail { .. })) {
             source.tail = None;
         }
-        range.or(tail)
+        range.or(tail).or(source.expired_range.take_if(is_answered))
     }
 
-    /// Returns the heights of the outstanding range request of `peer`, if that has `request_id`.
+    /// Returns the heights of the unanswered range request of `peer` that has `request_id`.
     pub fn find_range(&self, peer: PeerIndex, request_id: u64) -> Option<RangeInclusive<Height>> {
-        let request = self.sources[peer].range?.request;
-        (request.id == request_id).then(|| request.query.get_heights())
+        let source = &self.sources[peer];
+        let mut ranges = source.range.iter().chain(&source.expired_range);
+        let range = ranges.find(|range| range.request.id == request_id)?;
+        Some(range.request.query.get_heights())
     }
 
     /// Makes the next back-off of `peer` the shortest of `BACKOFFS`.
@@ -133,7 +138,7 @@ impl Fetcher {
         let source = &mut self.sources[peer];
         source.range_allowed_at = now + INVALID_RESPONSE_BACKOFF;
         source.tail_allowed_at = source.range_allowed_at;
-        (source.range, source.tail) = (None, None);
+        (source.range, source.expired_range, source.tail) = (None, None, None);
         self.expected_ranges.remove_peer(peer);
         self.table.record_outcome(now, peer, outcome);
     }
@@ -227,6 +232,7 @@ impl Fetcher {
                 (source.range).take_if(|range| range.sent_at + timeout + margin <= now)
             {
                 source.expiry_margin = 2 * (now - range.sent_at);
+                source.expired_range = Some(range);
             }
         }
     }

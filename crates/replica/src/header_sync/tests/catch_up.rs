@@ -405,6 +405,27 @@ fn range_whose_answers_were_dropped_is_requested_again_at_growing_intervals() {
 }
 
 #[test]
+fn answer_to_an_expired_request_is_accepted_once() {
+    let (mut fetcher, peer) = (
+        Fetcher::new(Duration::ZERO, &[true], CHUNK_LENGTH, false, 1),
+        PeerIndex(0),
+    );
+    fetcher.handle_event(Duration::ZERO, &PeerEvent::Connected(peer));
+    let [expired_id, _] = [0, 2].map(|time_s| {
+        let (now, gaps) = (Duration::from_secs(time_s), [Height(1)..=Height(1)]);
+        fetcher.poll_requests(now, Height(2), &gaps, &BTreeSet::new())[0]
+            .1
+            .id
+    });
+    assert_eq!(
+        fetcher.find_range(peer, expired_id),
+        Some(Height(1)..=Height(1))
+    );
+    assert!(fetcher.take_request(peer, expired_id).is_some());
+    assert!(fetcher.take_request(peer, expired_id).is_none());
+}
+
+#[test]
 fn headers_below_a_transferred_snapshot_come_last_and_stay_near_their_bodies() {
     let mut store = MemoryStore {
         base_height: Height(1_000_000),
