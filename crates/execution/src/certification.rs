@@ -207,6 +207,10 @@ impl CertifierThread {
                 let heap_bytes = input.get_heap_bytes();
                 self.queues.control.push_or_drop(input, heap_bytes);
             }
+            // The windows hold seconds of the load, and the next report replaces a dropped one.
+            Action::Bulk(input @ BulkInput::Certified(_)) => {
+                _ = self.queues.bulk.try_push_without_waking(input, 0);
+            }
             Action::Bulk(input) => push_bulk(&self.queues.bulk, input),
             Action::Serve(peer, request) => {
                 let heap_bytes = request.get_heap_bytes();

@@ -77,11 +77,14 @@ impl World {
     }
 
     pub fn post_bulk_input(&mut self, host: HostIndex, input: BulkInput) {
-        self.push_queue_item(
-            host,
-            Queue::Bulk,
-            ProcessEvent::Bulk(bulk_plane::Input::Local(input)),
-        );
+        let is_waking = !matches!(input, BulkInput::Certified(_));
+        let input = bulk_plane::Input::Local(input);
+        if is_waking {
+            self.push_queue_item(host, Queue::Bulk, ProcessEvent::Bulk(input));
+        } else if !self.drops_queue_item(host, Queue::Bulk) {
+            let now = self.read_monotonic_time(host);
+            self.get_process(host).bulk.plane.handle_input(now, input);
+        }
     }
 
     pub fn post_chain_input(&mut self, host: HostIndex, input: ChainInput) {
