@@ -790,6 +790,7 @@ See [the lease](../freshness-lease.md).
 - [A correct leader was blamed because the parent of round 0 was fetched twice in a row](bug-round-zero-waits-for-parent-twice.md)
 - [Two simulator seeds missed a time bound](bug-simulator-seeds-miss-time-bounds.md)
 - [A suspended validator misses the simulator's recovery timeout on narrow links](bug-slow-catch-up-on-narrow-links.md)
+- [Header sync discarded every answer on a narrow link](bug-late-headers-are-discarded.md)
 - [A survivor that executed half of the load stopped all payments for 30 s](bug-slow-execution-stops-payments.md)
 - [One validator kept a feed 15 s behind](bug-slow-feed-times-out-instant-payments.md)
 - [On a slow link or token, no rerun of `pay-file` finished a large file](bug-slow-link-file-never-finishes.md)
