@@ -79,7 +79,8 @@ def _run_campaign(arguments: argparse.Namespace) -> bool:
             else:
                 keys = ("faults", "lies", "views", "transactions", "settlement receipts")
                 counts = ", ".join(f"{findings.counts[key]} {key}" for key in keys)
-                print(f"passed {scenario.name}: {counts}", flush=True)
+                interval = f"blocks at most {findings.max_block_interval_ms} ms apart"
+                print(f"passed {scenario.name}: {counts}, {interval}", flush=True)
                 shutil.rmtree(root / scenario.name)
     print(f"{failed_count} of {len(scenarios)} scenarios failed: {format_findings(total)}")
     if failed_count == 0:

@@ -1,6 +1,7 @@
 """The offline check of a record. README.md lists the promises."""
 
 import collections
+import itertools
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -131,6 +132,9 @@ def _check_timing(
     findings.counts["epochs"] = len(history.boundary_heights) + 1
     findings.counts["views"] = len({header.ref.view for header in headers})
     findings.counts["reported breaches of delta"] = breach_count
+    times_ms = (block.header.timestamp_ms for block in history.blocks if block.batches)
+    intervals_ms = (end - start for start, end in itertools.pairwise(times_ms))
+    findings.max_block_interval_ms = max(intervals_ms, default=0)
     if expectations.exceeds_delta:
         findings.check_condition(breach_count > 0, "P7", "no validator reported a breach of delta")
     if (since_ms := expectations.stable_view_since_ms) is not None:

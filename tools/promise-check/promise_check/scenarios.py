@@ -32,6 +32,14 @@ _TIMING_BEHAVIORS = [
     "complaint_flood",
     "starve_lane",
 ]
+_WITHHOLDING_BEHAVIORS = [
+    "use_deadlines",
+    "fail_as_leader",
+    "false_starvation",
+    "free_ride",
+    "reflect_batches",
+    "withhold_body",
+]
 _DISK_FAULTS = ["wipe_disk", "rollback_disk"]
 _RECOVERY_S = 3.0
 """The time after a fault's end for which its validators are taken to be still faulty."""
@@ -69,6 +77,8 @@ class Scenario:
     change_times_s: list[float] = field(default_factory=list)
     """When the members approve a change of a parameter. Each begins the next epoch."""
     snapshot_intervals: tuple[int, ...] = (32, 128, 4096)
+    payment_bytes: int = 300
+    bulk_mbit_s: int | None = None
 
     def __post_init__(self) -> None:
         self.name = f"{self.family}-n{self.validator_count}-seed{self.seed}"
@@ -114,11 +124,13 @@ class Scenario:
             ("[node]", {"segment_mib": 1, "batch_cache_mib": choose([1, 256]), "api_threads": 1}),
             ("", {"snapshot_interval_blocks": choose(self.snapshot_intervals)}),
             ("[traffic]", {"payer_zipf": 1.0, "payee_zipf": 1.0, "ingress_zipf": 0.5}),
-            ("[[traffic.payment_bytes]]", {"size": 300, "weight": 1}),
+            ("[[traffic.payment_bytes]]", {"size": self.payment_bytes, "weight": 1}),
             ("[[phase]]", {"duration_s": self.duration_s, "rate": rate}),
             *(("[[fault]]", fault) for fault in self.faults),
         ]
-        if self.family != "smoke" and self.random.randrange(3):
+        if self.bulk_mbit_s:
+            sections.append(("[network]", {"bulk_mbit_s": self.bulk_mbit_s}))
+        elif self.family != "smoke" and self.random.randrange(3):
             delays: Table = {"control_delay_ms": [0, 4], "bulk_delay_ms": [0, choose([10, 80])]}
             sections.append(("[network]", delays | {"bulk_jitter_ms": choose([0, 30])}))
         for index, time_s in enumerate(self.change_times_s):
@@ -199,6 +211,35 @@ def _schedule_bare_quorum(scenario: Scenario) -> None:
         start_s = time_s + uniform(2.5, duration_s)
         scenario.add_fault(choose(["kill", "pause"]), [choose(running)], start_s, uniform(0.1, 1))
         time_s += duration_s + uniform(-0.5, 1)
+
+
+def _schedule_full_windows(scenario: Scenario) -> None:
+    """Keep f validators down on narrow links, while the quorum needs one that lags."""
+    scenario.payment_bytes, scenario.bulk_mbit_s = 2000, 20
+    uniform, choose, limit = scenario.random.uniform, scenario.random.choice, scenario.fault_limit
+    down, running = scenario.validators[:limit], scenario.validators[limit:]
+    # This validator has finished its start-up, but still lags, when the quorum begins to need it.
+    time_s = scenario.add_fault("kill", running[:1], 1, uniform(3, 6)) + 1.5
+    scenario.add_fault(choose(["kill", "pause"]), down, time_s, scenario.duration_s)
+    while (time_s := time_s + uniform(3, 5)) < scenario.last_fault_s:
+        kind = choose(["slow_bulk", "slow_cpu"])
+        delay = {"delay_ms": choose([500, 2000])}
+        options = delay if kind == "slow_bulk" else {"withheld_percent": 80}
+        time_s = scenario.add_fault(kind, [choose(running)], time_s, uniform(1, 4), **options)
+
+
+def _schedule_withholding(scenario: Scenario) -> None:
+    """Let the leader and f - 1 others withhold votes or data on narrow links; stall the others."""
+    scenario.payment_bytes, scenario.bulk_mbit_s = 2000, 20
+    uniform, choose = scenario.random.uniform, scenario.random.choice
+    behaviors = scenario.random.sample(_WITHHOLDING_BEHAVIORS, len(_WITHHOLDING_BEHAVIORS))
+    step_s = (scenario.last_fault_s - 2) / len(behaviors)
+    scenario.add_byzantine_fault(scenario.validators[: scenario.fault_limit - 1], 2, behaviors[0])
+    scenario.add_byzantine_fault("leader", 2, behaviors[0])
+    for index, behavior in enumerate(behaviors[1:], 1):
+        scenario.add_byzantine_fault("byzantine", 2 + index * step_s, behavior)
+        time_s = 2 + (index + scenario.random.random()) * step_s
+        scenario.add_fault("pause", [choose(scenario.validators)], time_s, uniform(0.1, 0.8))
 
 
 def _schedule_disk_losses(scenario: Scenario) -> None:
@@ -381,6 +422,8 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "asynchrony": _schedule_asynchrony,
     "packet-loss": _schedule_packet_loss,
     "bare-quorum": _schedule_bare_quorum,
+    "full-windows": _schedule_full_windows,
+    "withholding": _schedule_withholding,
     "disk-losses": _schedule_disk_losses,
     "damaged-files": _schedule_damaged_files,
     "deleted-files": _schedule_deleted_files,
@@ -401,6 +444,8 @@ CAMPAIGN = [
     "outages:4",
     "asynchrony:5",
     "bare-quorum:7",
+    "full-windows:5",
+    "withholding:5",
     "disk-losses:7",
     "last-holder:5",
     "damaged-files:5",
