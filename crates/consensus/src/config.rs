@@ -43,6 +43,10 @@ pub struct Config {
     /// save the wait of Δ beside many faulty validators, and are off until they have had an independent review; see
     /// `journal/voter-sets.md`. Must be equal on all. Default: false.
     pub has_voter_sets: bool,
+    /// Whether f + 1 attestations are an availability certificate, if the protocol version allows that (A6). Ordering
+    /// then does not wait for the slowest of a bare quorum, but only one correct validator may hold a withheld batch.
+    /// It is off until hosts have shown its gain; see `journal/voter-sets.md`. Must be equal on all. Default: false.
+    pub has_minimal_availability: bool,
     /// Reintroduces faults. Default: none.
     #[cfg(feature = "simulation")]
     pub removed_rules: &'static [RemovedRule],
@@ -90,10 +94,22 @@ impl Config {
             long_stall: 15 * Duration::from_millis(parameters.delta_ms),
             max_stall: MAX_STALL,
             has_voter_sets: false,
+            has_minimal_availability: false,
             #[cfg(feature = "simulation")]
             removed_rules: &[],
             #[cfg(feature = "simulation")]
             is_lottery_rigged: false,
+        }
+    }
+
+    /// Returns how many attestations are an availability certificate. P7 tolerates 2q - n - 1 lost disks, which
+    /// exceeds f in a committee of two.
+    pub fn get_availability_quorum(&self, committee: &Committee) -> usize {
+        let quorum = committee.get_quorum();
+        if self.has_minimal_availability && committee.has_minimal_availability() {
+            (committee.get_fault_limit() + 1).max(2 * quorum - committee.get_voter_count())
+        } else {
+            quorum
         }
     }
 }
@@ -106,6 +122,7 @@ pub(crate) struct Settings {
     pub validator_count: usize,
     pub fault_limit: usize,
     pub quorum: usize,
+    pub availability_quorum: usize,
     pub fast_quorum: usize,
     pub has_voter_sets: bool,
     pub window_rounds: u64,
@@ -130,6 +147,7 @@ impl Settings {
             validator_count: committee.get_size(),
             fault_limit: committee.get_fault_limit(),
             quorum: committee.get_quorum(),
+            availability_quorum: config.get_availability_quorum(committee),
             fast_quorum: get_fast_quorum(committee),
             has_voter_sets: config.has_voter_sets && committee.has_voter_sets(),
             window_rounds: parameters.window_rounds,

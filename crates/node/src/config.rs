@@ -88,6 +88,9 @@ pub struct NodeConfig {
     /// Sets [`vatrena_consensus::Config::has_voter_sets`]. Must be equal on all validators.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub voter_sets: bool,
+    /// Sets [`vatrena_consensus::Config::has_minimal_availability`]. Must be equal on all validators.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub minimal_availability: bool,
     /// Raises the network's `delta_ms` on this node, to restart a network whose links cannot meet it.
     pub min_delta_ms: Option<u64>,
     /// Raises the network's `max_clock_skew_ms` in the same way.
@@ -134,6 +137,7 @@ impl Default for NodeConfig {
             signature_verifier: VerifierSetting::default(),
             hop_ms: None,
             voter_sets: false,
+            minimal_availability: false,
             min_delta_ms: None,
             min_clock_skew_ms: None,
             test_protocol: false,

@@ -7,7 +7,7 @@ use vatrena_simulator::simulation::{
     BatchCommit, DelayProfile, Incident, LeaderStrategy, Scenario, measure_outage, run_scenario,
 };
 
-use crate::seeds::RuleName;
+use crate::seeds::{RuleName, RuleSwitches};
 
 /// The first term has started.
 const SETTLED_AT: Duration = Duration::from_secs(4);
@@ -31,6 +31,8 @@ pub struct LeaderArguments {
     /// Rule to remove from those scenarios, to measure what it costs.
     #[arg(long = "remove-rule", value_enum)]
     removed_rule: Option<RuleName>,
+    #[command(flatten)]
+    switches: RuleSwitches,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -171,7 +173,7 @@ impl LeaderArguments {
         Scenario {
             seed: self.seed.wrapping_add(seed_offset),
             removed_rules: self.removed_rule.map_or(&[], RuleName::get_rules),
-            ..scenario.clone()
+            ..self.switches.apply_switches(scenario.clone())
         }
     }
 

@@ -51,6 +51,27 @@ impl RuleName {
     }
 }
 
+/// Selects the rules of protocol version 4 that a run has.
+#[derive(clap::Args)]
+pub struct RuleSwitches {
+    /// Votes as under protocol version 3.
+    #[arg(long = "no-voter-sets", action = clap::ArgAction::SetFalse)]
+    has_voter_sets: bool,
+    /// f + 1 attestations are an availability certificate.
+    #[arg(long = "minimal-availability")]
+    has_minimal_availability: bool,
+}
+
+impl RuleSwitches {
+    pub fn apply_switches(&self, scenario: Scenario) -> Scenario {
+        Scenario {
+            has_voter_sets: self.has_voter_sets,
+            has_minimal_availability: self.has_minimal_availability,
+            ..scenario
+        }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct SeedArguments {
     #[arg(long, default_value_t = 0)]
@@ -67,9 +88,8 @@ pub struct SeedArguments {
     /// Ends the epoch of every run with a change.
     #[arg(long = "change")]
     has_change: bool,
-    /// Runs the consensus rules of protocol version 3.
-    #[arg(long = "no-voter-sets", action = clap::ArgAction::SetFalse)]
-    has_voter_sets: bool,
+    #[command(flatten)]
+    switches: RuleSwitches,
     /// Prints every event of the first seed, and runs no other.
     #[arg(long = "trace")]
     is_traced: bool,
@@ -147,8 +167,7 @@ impl SeedArguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
         let scenario = Scenario {
             removed_rules: self.removed_rule.map_or(&[], RuleName::get_rules),
-            has_voter_sets: self.has_voter_sets,
-            ..Scenario::generate(seed)
+            ..self.switches.apply_switches(Scenario::generate(seed))
         };
         match self.has_change {
             true => scenario.add_change(),

@@ -74,7 +74,9 @@ impl Consensus {
         }
         let lane = queue.lanes.entry(tip.lane).or_default();
         if is_admitted || self.settings.is_removed(RemovedRule::ComplaintLimit) {
-            if sender != self.index && !complaint.verify_certificate(&self.committee) {
+            if sender != self.index
+                && !complaint.verify_certificate(&self.committee, self.settings.availability_quorum)
+            {
                 return Err(Violation::Complaint);
             }
             lane.verified = Some((tip, complaint.clone()));
@@ -173,7 +175,10 @@ impl Consensus {
                 {
                     return;
                 }
-                if !entry.1.verify_certificate(&self.committee) {
+                if !entry
+                    .1
+                    .verify_certificate(&self.committee, self.settings.availability_quorum)
+                {
                     for queued in queue.lanes.values_mut() {
                         queued.unverified.remove(&sender);
                     }
