@@ -56,9 +56,11 @@ Both cases of the problem are tests with real sockets (`monitoring/bursts.rs`), 
 - **A peer that has just reconnected looked healthy** until its first report arrived. It now counts until then. The first version also forgot the open connections during the first 2 s of an epoch, which the simulator found in seed 15.
 - **Treating every silence as a lost report** made a node with a bursty downlink say "exceeded" for the whole round. An open connection loses no report, so only a present silence or a closure counts.
 - **"A node without any peer cannot know of a halt"** removed the alert for a halt of two validators of three. Closed and refused connections do show a halt, and only timeouts leave it open.
+- **A slow downlink delays the reports too.** In a later run of 48 seeds, seed 41 passed `--check-stop` one second after further faults had begun, whose reports were still under way. That check now counts every peer whose messages are late.
 
 ## Costs and limits
 
+- A breach passes four timers of 250 ms before a peer's page shows it. So the figure can be too high for about a second plus the delay of the report. Listing the breaches in the control thread would save two of the timers.
 - A restarted validator counts until 10 s after its return, so a rolling upgrade of a network with f = 1 takes that much longer per validator.
 - Faults at different moments of the 10 s add up, so "exceeded" does not prove that they coincided.
 - A delay that one direction has had since its connection opened is measured as half of it each way. So up to 2Δ can go unnoticed, and only synchronized clocks could show it.

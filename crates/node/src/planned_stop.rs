@@ -65,6 +65,8 @@ pub fn check_planned_stop(report: &StatusReport) -> Result<()> {
     let known_faulty = report.select_validators(|index, member| {
         report.is_own_index(index)
             || report.is_peer_report_missing(index)
+            // The reports of this peer are as late as its other messages.
+            || member.worst_delay_us > Some(1_000 * report.delta_ms)
             || !matches!(member.state, MemberState::Timely | MemberState::LinkFault)
     });
     let fault_set = report.build_breach_graph().find_fault_set(known_faulty);
