@@ -19,6 +19,7 @@ mod budget;
 mod challenge;
 mod clock;
 mod config;
+mod congestion;
 mod connection;
 mod connector;
 mod decoder;

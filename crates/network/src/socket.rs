@@ -186,6 +186,7 @@ pub(crate) struct Transport {
     pub(crate) link: Option<Box<dyn Link>>,
     pub(crate) remote_address: SocketAddr,
     has_become_writable: bool,
+    congestion: crate::congestion::CongestionSelector,
 }
 
 impl Transport {
@@ -200,6 +201,7 @@ impl Transport {
             link: None,
             remote_address,
             has_become_writable: false,
+            congestion: Default::default(),
         })
     }
 
@@ -230,6 +232,9 @@ impl Transport {
         }
         let window = ignore_would_block(SendWindow::read_if_writable(&self.socket.stream))?;
         self.socket.is_writable = window.is_some();
+        if let Some(window) = &window {
+            self.congestion.update(&self.socket.stream, window);
+        }
         Ok(window.map(|window| window.available_bytes))
     }
 
