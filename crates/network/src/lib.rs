@@ -58,6 +58,7 @@ pub use config::{
     CONTROL_POLL_BUDGET_BYTES, CONTROL_TURN_BUDGET_BYTES, MeshConfig, PeerConfig, Plane,
     TRANSPORT_VERSION,
 };
+pub use congestion::CongestionSelector;
 pub use error::{BindError, SendError};
 pub use flow_relay::FlowRelay;
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};

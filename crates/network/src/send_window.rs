@@ -10,7 +10,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use socket2::SockRef;
 
-use crate::socket_options::select_congestion_control;
+use crate::congestion::select_cubic;
 
 /// The Ethernet, IPv6 and TCP headers of a segment, with timestamps.
 pub const SEGMENT_HEADER_BYTES: usize = 86;
@@ -53,7 +53,7 @@ impl SendWindow {
     /// Makes `socket` writable only while it has no unsent byte.
     pub fn configure_socket(socket: &impl AsFd) -> io::Result<()> {
         let socket = SockRef::from(socket);
-        select_congestion_control(&socket);
+        select_cubic(&socket);
         socket.set_tcp_notsent_lowat(1)
     }
 

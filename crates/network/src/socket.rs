@@ -11,6 +11,7 @@ use mio::net::{TcpListener, TcpStream, UdpSocket};
 use socket2::{Domain, SockRef, Type};
 
 use crate::config::{MeshConfig, Plane};
+use crate::congestion::{CongestionSelector, check_bbr};
 use crate::error::ConnectionError;
 use crate::hooks::Link;
 use crate::listen::bind_with_options;
@@ -40,7 +41,10 @@ pub(crate) fn bind_listener(address: SocketAddr, config: &MeshConfig) -> io::Res
             Plane::Control => {
                 check_buffer_sizes(&SockRef::from(&create_socket(address, config)?), config)
             }
-            Plane::Bulk => Ok(()),
+            Plane::Bulk => {
+                check_bbr(&SockRef::from(&create_socket(address, config)?));
+                Ok(())
+            }
         }
     })?;
     Ok(TcpListener::from_std(listener))
@@ -186,7 +190,7 @@ pub(crate) struct Transport {
     pub(crate) link: Option<Box<dyn Link>>,
     pub(crate) remote_address: SocketAddr,
     has_become_writable: bool,
-    congestion: crate::congestion::CongestionSelector,
+    congestion: CongestionSelector,
 }
 
 impl Transport {
@@ -201,7 +205,7 @@ impl Transport {
             link: None,
             remote_address,
             has_become_writable: false,
-            congestion: Default::default(),
+            congestion: CongestionSelector::default(),
         })
     }
 
@@ -225,7 +229,7 @@ impl Transport {
     }
 
     /// Returns the bytes that can leave at once, but at least 1, or `None` until the socket is writable.
-    pub(crate) fn read_send_window(&mut self) -> io::Result<Option<usize>> {
+    pub(crate) fn read_send_window(&mut self, now: Instant) -> io::Result<Option<usize>> {
         // A link has a queue of its own in front of the socket.
         if self.link.is_some() {
             return Ok(Some(usize::MAX));
@@ -233,7 +237,7 @@ impl Transport {
         let window = ignore_would_block(SendWindow::read_if_writable(&self.socket.stream))?;
         self.socket.is_writable = window.is_some();
         if let Some(window) = &window {
-            self.congestion.update(&self.socket.stream, window);
+            (self.congestion).update_socket(&self.socket.stream, window, now);
         }
         Ok(window.map(|window| window.available_bytes))
     }

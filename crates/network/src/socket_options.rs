@@ -3,12 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::sync::Once;
 
 use socket2::SockRef;
 use tracing::info;
 
 use crate::config::{MeshConfig, Plane};
+use crate::congestion::select_cubic;
 
 /// Unsent bytes that the kernel accepts. The rest stays in the send queue, where a higher priority
 /// can overtake it, and where it is still paced when the peer opens its window.
@@ -27,7 +27,7 @@ pub(crate) fn configure_socket(
     config: &MeshConfig,
 ) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
-    select_congestion_control(socket);
+    select_cubic(socket);
     set_traffic_class(socket, address, config)?;
     match config.plane {
         Plane::Control => socket.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES),
@@ -88,19 +88,6 @@ fn grow_receive_buffer(socket: &SockRef<'_>, size_bytes: usize) -> io::Result<()
     Ok(())
 }
 
-/// A rate-based algorithm such as BBR paces the bursts of these mostly idle connections, which delays
-/// them; the mesh does its own pacing. Where CUBIC needs a privilege, Reno takes its place: it is
-/// window-based too, built into every kernel and permitted to every user.
-pub(crate) fn select_congestion_control(socket: &SockRef<'_>) {
-    static NOTICE: Once = Once::new();
-    if let Err(error) = socket.set_tcp_congestion(b"cubic") {
-        let is_reno_set = socket.set_tcp_congestion(b"reno").is_ok();
-        NOTICE.call_once(|| {
-            info!(%error, is_reno_set, "TCP CUBIC is unavailable, so connections use Reno; deploy/90-vatrena.conf permits CUBIC");
-        });
-    }
-}
-
 /// Grows the buffers of a configured control socket, and logs if the kernel caps them.
 pub(crate) fn check_buffer_sizes(socket: &SockRef<'_>, config: &MeshConfig) -> io::Result<()> {
     configure_authenticated_socket(socket, config)?;
@@ -115,27 +102,4 @@ pub(crate) fn check_buffer_sizes(socket: &SockRef<'_>, config: &MeshConfig) -> i
         );
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
-    use socket2::{Domain, Socket, Type};
-
-    use super::*;
-
-    #[test]
-    fn unprivileged_thread_gets_a_window_based_algorithm() {
-        // Capabilities belong to a thread, so this affects no other test.
-        let algorithm = std::thread::spawn(|| {
-            let mut sets = capabilities(None).unwrap();
-            sets.effective = CapabilitySet::empty();
-            set_capabilities(None, sets).unwrap();
-            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-            select_congestion_control(&SockRef::from(&socket));
-            socket.tcp_congestion().unwrap()
-        });
-        let algorithm = algorithm.join().unwrap();
-        assert!(algorithm.starts_with(b"cubic") || algorithm.starts_with(b"reno"));
-    }
 }

@@ -11,6 +11,7 @@ use std::{
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
+    time::Instant,
 };
 
 use futures_util::FutureExt;
@@ -20,8 +21,8 @@ use tokio::{
     sync::oneshot,
 };
 use vatrena_network::{
-    ClientClass, ClientKey, ClientRequest, Direction, LinkBudget, Permit, SEGMENT_HEADER_BYTES,
-    SendWindow,
+    ClientClass, ClientKey, ClientRequest, CongestionSelector, Direction, LinkBudget, Permit,
+    SEGMENT_HEADER_BYTES, SendWindow,
 };
 
 /// The segment size that is assumed for input.
@@ -139,6 +140,7 @@ pub struct PacedStream {
     budget: Option<LinkBudget>,
     key: ClientKey,
     read_backlog: ReadBacklog,
+    congestion: CongestionSelector,
     input: Account,
     output: Account,
     /// The kernel's counters, as far as they are charged or part of the debt.
@@ -162,6 +164,7 @@ impl PacedStream {
             budget: is_paced.then(|| budget.clone()),
             key,
             read_backlog,
+            congestion: CongestionSelector::default(),
             input: Account::default(),
             output: Account::default(),
             charged_segment_count: 0,
@@ -187,6 +190,7 @@ impl PacedStream {
                 result => break result?,
             }
         };
+        (self.congestion).update_socket(&self.stream, &window, Instant::now());
         let segment_count = (window.sent_segment_count).wrapping_sub(self.charged_segment_count);
         if segment_count.cast_signed() > 0 {
             self.output.debt_bytes += segment_count as usize * SEGMENT_HEADER_BYTES;
