@@ -2,7 +2,7 @@
 //!
 //! The node paces its own output, so the kernel should send each write at once. CUBIC does that, but
 //! takes random loss for congestion: at 1% and a round trip of 30 ms it carries 5 Mbit/s. A connection
-//! with bulk data therefore uses BBR while it retransmits on a path without a queue. BBR in its steady state spreads each write
+//! with bulk data therefore uses BBR while it retransmits. BBR in its steady state spreads each write
 //! over the time until the next one, follows a rising rate slowly, and nearly stops for 200 ms in every
 //! 10 s to measure the round trip. Its start-up phase does none of that, so a connection without a
 //! backlog restarts it regularly. `journal/bulk-data-under-loss.md` has the measurements.
@@ -19,8 +19,6 @@ use crate::send_window::SendWindow;
 
 /// Must be below BBR's 10 s between measurements of the round trip.
 const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(1);
-/// From this queueing delay on, a loss means congestion, and is left to the present algorithm.
-const CONGESTION_DELAY: Duration = Duration::from_millis(20);
 /// The time without a retransmission after which a connection returns to CUBIC.
 const LOSS_FREE_DURATION: Duration = Duration::from_secs(60);
 
@@ -60,8 +58,7 @@ impl CongestionSelector {
 
     /// Returns the algorithm to start, or `None` if the present one continues.
     fn select_algorithm(&mut self, window: &SendWindow, now: Instant) -> Option<Algorithm> {
-        let is_congested = window.queueing_delay >= CONGESTION_DELAY;
-        let has_loss = window.retransmitted_bytes > self.retransmitted_bytes && !is_congested;
+        let has_loss = window.retransmitted_bytes > self.retransmitted_bytes;
         self.retransmitted_bytes = window.retransmitted_bytes;
         let Some(period) = &mut self.bbr_period else {
             self.bbr_period = has_loss.then_some(BbrPeriod {
@@ -77,9 +74,8 @@ impl CongestionSelector {
             self.bbr_period = None;
             return Some(Algorithm::Cubic);
         }
-        // With a queue or a backlog, the path may be the limit, and BBR must keep its estimate of it.
-        if is_congested || window.unsent_bytes > 0 || now - period.started_at < BBR_RESTART_INTERVAL
-        {
+        // With a backlog, the path may be the limit, and BBR must keep its estimate of it.
+        if window.unsent_bytes > 0 || now - period.started_at < BBR_RESTART_INTERVAL {
             return None;
         }
         period.started_at = now;
@@ -120,31 +116,27 @@ mod tests {
     #[test]
     fn connection_uses_bbr_while_it_retransmits() {
         use Algorithm::{Bbr, Cubic};
-        // Time in ms, retransmitted bytes, unsent bytes, queueing delay in ms, and the expected decision.
+        // Time in ms, retransmitted bytes, unsent bytes, and the expected decision.
         let steps = [
-            (0, 0, 0, 0, None),
-            (5_000, 0, 9_000, 0, None),
-            (5_002, 100, 9_000, 20, None),
-            (5_004, 100, 9_000, 0, None),
-            (5_010, 1_448, 9_000, 19, Some(Bbr)),
-            (5_500, 2_896, 0, 0, None),
-            (6_010, 2_896, 1, 0, None),
-            (6_015, 2_896, 0, 20, None),
-            (6_020, 2_896, 0, 0, Some(Bbr)),
-            (7_019, 2_896, 0, 0, None),
-            (65_499, 2_896, 0, 0, Some(Bbr)),
-            (65_500, 2_896, 0, 0, Some(Cubic)),
-            (70_000, 2_896, 0, 0, None),
-            (70_001, 4_344, 0, 0, Some(Bbr)),
+            (0, 0, 0, None),
+            (5_000, 0, 9_000, None),
+            (5_010, 1_448, 9_000, Some(Bbr)),
+            (5_500, 2_896, 0, None),
+            (6_010, 2_896, 1, None),
+            (6_020, 2_896, 0, Some(Bbr)),
+            (7_019, 2_896, 0, None),
+            (65_499, 2_896, 0, Some(Bbr)),
+            (65_500, 2_896, 0, Some(Cubic)),
+            (70_000, 2_896, 0, None),
+            (70_001, 4_344, 0, Some(Bbr)),
         ];
         let (start, mut selector) = (Instant::now(), CongestionSelector::default());
-        for (time_ms, retransmitted_bytes, unsent_bytes, queueing_delay_ms, expected) in steps {
+        for (time_ms, retransmitted_bytes, unsent_bytes, expected) in steps {
             let window = SendWindow {
                 available_bytes: 1,
                 unsent_bytes,
                 segment_bytes: 1_448,
                 retransmitted_bytes,
-                queueing_delay: Duration::from_millis(queueing_delay_ms),
                 sent_segment_count: 0,
             };
             let now = start + Duration::from_millis(time_ms);

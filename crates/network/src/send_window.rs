@@ -6,7 +6,6 @@
 use std::io;
 use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd};
-use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use socket2::SockRef;
@@ -46,8 +45,6 @@ pub struct SendWindow {
     pub unsent_bytes: usize,
     pub segment_bytes: usize,
     pub retransmitted_bytes: u64,
-    /// The smoothed round trip, minus the shortest one.
-    pub queueing_delay: Duration,
     /// Includes retransmissions and acknowledgements. It wraps.
     pub sent_segment_count: u32,
 }
@@ -80,9 +77,6 @@ impl SendWindow {
             unsent_bytes: info.tcpi_notsent_bytes as usize,
             segment_bytes: (info.tcpi_snd_mss as usize).max(1),
             retransmitted_bytes: info.tcpi_bytes_retrans,
-            queueing_delay: Duration::from_micros(
-                info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into(),
-            ),
             sent_segment_count: info.tcpi_segs_out,
         })
     }
