@@ -9,7 +9,7 @@ So do the [defects that were only suspected](suspected-defects.md), and the [pro
 [limits of access control](access-limits-review.md) argue what cannot be fixed. [Shared limits](limits-that-others-can-exhaust.md) and
 [ambiguous messages](limits-of-selection.md) have what stays open, and what a fix would cost. [Some reproductions](replaced-cases.md) needed a replacement.
 
-Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-time-goes-in-0.7.0.md): the phases, the limits and the use of the cores on 64 hosts.
+Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-time-goes-in-0.7.0.md): the phases, the limits and the use of the cores on 64 hosts. [The runs with voter sets](hosts-with-voter-sets.md) have the current table.
 
 ## Ordering
 
@@ -41,6 +41,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Fewer packets and wake-ups](packets-and-wake-ups.md)
 - [Keeping bulk data from delaying control messages](control-protection.md)
 - [Controlling the bulk rate by the delay of control messages](rate-control.md)
+- [Bulk data under packet loss](bulk-data-under-loss.md)
 
 ## Dissemination and catch-up
 
