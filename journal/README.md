@@ -125,6 +125,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [The speed of gateways, status requests and reruns](speed-of-gateways-and-files.md)
 - [What a message selects, and what a hub reads](messages-about-payments.md)
 - [One search for second payments and false statuses](search-over-payments-and-messages.md)
+- [One key selects a payment, and the model test](one-key-selects-a-payment.md), which supersedes the selection in the two before it
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
 
 ## Structure and operation

@@ -40,6 +40,8 @@ pub struct NetworkOptions {
     pub base_port: Option<u16>,
     pub delta_ms: Option<u64>,
     pub id_retention_days: Option<u16>,
+    /// Whether a new network has the genesis version before the latest.
+    pub has_previous_protocol: bool,
 }
 
 pub struct LocalNetwork {
@@ -118,7 +120,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
     let (euro, _) = create_currency("EUR".parse()?, 2, &key_directory)?;
     let node_keys: Vec<_> = port_blocks.iter().map(|_| SecretKey::generate()).collect();
     let mut genesis = Genesis {
-        version: GENESIS_VERSION,
+        version: GENESIS_VERSION - u32::from(options.has_previous_protocol),
         name: "devnet".to_owned(),
         accounts_sha256: None,
         parameters: Parameters::recommend_values(

@@ -10,8 +10,8 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vatrena_load_control::Stage;
 use vatrena_types::{
-    AbsenceNonce, AccountId, AccountProof, Assertion, Certificate, Committee, Directory, Height,
-    Predicate, ValidatorIndex, ValidatorSet, decode,
+    AbsenceNonce, AccountId, AccountProof, Assertion, Certificate, Committee, Directory,
+    FormerRoutingIds, Height, Predicate, ValidatorIndex, ValidatorSet, decode,
 };
 
 use crate::{
@@ -180,6 +180,17 @@ impl Client {
             .get_account(self.get_group().context.directory_holder)
             .await?;
         Ok(proof.and_then(|proof| proof.account.status.get_member_record()?.directory.clone()))
+    }
+
+    /// Returns the routing ids whose loss the ledger has recorded.
+    pub async fn get_former_routing_ids(&self) -> Result<FormerRoutingIds, ReadError> {
+        let validators = &self.get_group().get_genesis().validators;
+        let proof = match validators.get(usize::from(FormerRoutingIds::HOLDER)) {
+            Some(holder) => self.get_account(holder.name).await?,
+            None => None,
+        };
+        let record = (proof.as_ref()).and_then(|proof| proof.account.status.get_member_record());
+        Ok(FormerRoutingIds::from_record(record))
     }
 
     /// Returns what one member of the committee reports about itself. Nothing in it is verified.

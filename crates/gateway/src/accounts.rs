@@ -30,6 +30,8 @@ pub(crate) type LastRead = Mutex<Option<(Instant, Result<Arc<AccountSnapshot>, S
 pub struct AccountSnapshot {
     pub directory: Directory,
     former_ids: FormerRoutingIds,
+    /// Whether no later directory can move one of its routing ids.
+    pub has_permanent_ids: bool,
     /// The bank's settlement accounts that exist. Never empty.
     pub payers: HashMap<AccountId, Payer>,
     keys: BTreeMap<AccountId, Signer>,
@@ -150,22 +152,22 @@ impl Gateway {
             }
         }));
         let previous = self.accounts.borrow().clone();
-        let (directory, accounts, mut former_ids) =
-            tokio::join!(client.get_directory(), accounts, self.read_former_ids());
+        let (directory, accounts, mut former_ids) = tokio::join!(
+            client.get_directory(),
+            accounts,
+            client.get_former_routing_ids()
+        );
         let directory = directory?
             .context("the network has no directory of routing ids; see `vatrena member approve`")?;
         // The concurrent read of `former_ids` may precede a move that has led to a new `directory`.
         if previous.is_none_or(|previous| previous.directory != directory) {
-            former_ids = self.read_former_ids().await;
-        }
-        let mut former_ids = former_ids?;
-        // The ledger records no move before protocol version 3.
-        if let Some(initial) = genesis.get_directory() {
-            former_ids.record_losses(&initial, &directory);
+            former_ids = client.get_former_routing_ids().await;
         }
         let mut snapshot = AccountSnapshot {
+            former_ids: former_ids?.add_genesis_losses(genesis, &directory),
             directory,
-            former_ids,
+            // `genesis` is older than the reads.
+            has_permanent_ids: genesis.get_rules().has_permanent_routing_ids(),
             payers: HashMap::default(),
             keys: BTreeMap::new(),
             read_at,
@@ -188,21 +190,6 @@ impl Gateway {
             "{name} has no settlement account"
         );
         Ok(snapshot)
-    }
-
-    async fn read_former_ids(&self) -> Result<FormerRoutingIds> {
-        let mut former_ids = FormerRoutingIds::default();
-        if let Some(holder) = self
-            .get_genesis()
-            .validators
-            .get(usize::from(FormerRoutingIds::HOLDER))
-        {
-            let proof = self.snapshot_client.get_account(holder.name).await?;
-            let status = &proof.context("a member has no account")?.account.status;
-            let stored = (status.get_member_record()).and_then(|record| record.directory.clone());
-            former_ids.0 = stored.unwrap_or_default();
-        }
-        Ok(former_ids)
     }
 
     /// Reads the key only after its rotation. A token must sign, so that its failure shows before a payment does.

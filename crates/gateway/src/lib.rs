@@ -31,7 +31,6 @@ use vatrena_payment_file::ReadOptions;
 use vatrena_sender::Sender;
 use vatrena_types::{AccountId, Genesis, IdField, PublicKey, ValidatorIndex};
 
-pub use accounts::MAX_DIRECTORY_AGE;
 pub use config::GatewayConfig;
 pub use inbox::InboxQuery;
 

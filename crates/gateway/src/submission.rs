@@ -3,27 +3,27 @@
 use std::time::Duration;
 
 use encoding_rs::Encoding;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 use vatrena_payment_file::{
-    Action, FollowUpFields, MessageHeader, MessageType, PaymentSummary, ReadOptions, ReasonCode,
-    ReferringMessage, Request, TransferIds, TransferStatus, format_status_report,
+    Action, MessageHeader, MessageType, PaymentSummary, ReadOptions, ReasonCode, ReferringMessage,
+    Request, TransferStatus, format_status_report,
 };
 use vatrena_payments::{
-    Agent, Decision, FileOptions, Finding, Inquiry, Plan, PlannedRow, StoredPayment,
+    Agent, FileOptions, Finding, Inquiry, Network, Payment, Plan, PlannedAnswer, PlannedRow,
+    Report, StoredPayment,
 };
 use vatrena_sender::Answer;
-use vatrena_types::{self as types, Claim, Outcome, ReservationKey, Transaction};
+use vatrena_types::{AccountId, Claim, SettlementReceipt};
 
 use crate::Gateway;
 use crate::accounts::{AccountSnapshot, MAX_DIRECTORY_AGE};
+use crate::admission::OriginalPermit;
 use crate::error::HttpError;
 
 /// Parsing a larger body would delay the other tasks of its thread.
 const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
-
-type Report = (PaymentSummary, TransferStatus);
 
 /// A request whose agents and accounts are resolved by one snapshot.
 enum RequestPlan {
@@ -35,12 +35,6 @@ struct PlannedInquiry {
     inquiry: Inquiry,
     /// Set if `inquiry` answers a payment in [`Gateway::open_payments`].
     answer: Option<PlannedAnswer>,
-}
-
-/// It holds no plaintext, since the other bank chooses the size of that, and `buffer_mib` does not count it.
-struct PlannedAnswer {
-    answer: Answer,
-    summary: PaymentSummary,
 }
 
 /// One request, with the state that it started from.
@@ -182,8 +176,8 @@ impl Submission<'_> {
     }
 
     /// The snapshot may lack an agent, an account or a currency that the hub already knows. So only valid payments,
-    /// which the ledger checks again, and answers to known reservations go without a read. An answer that names its
-    /// payment's bank only by a routing id needs one, since that id may have moved to a bank with an equal payment id.
+    /// which the ledger checks again, and answers to known reservations go without a read. Before protocol
+    /// version 4, an answer that names its sender by a routing id needs one, since that id may have moved.
     fn needs_current_snapshot(self, plan: &RequestPlan) -> bool {
         match plan {
             RequestPlan::Transfers(plan) => {
@@ -192,43 +186,20 @@ impl Submission<'_> {
             RequestPlan::References(message, inquiries) => {
                 message.message_type != MessageType::StatusReport
                     || (inquiries.iter()).any(|planned| {
-                        planned.answer.is_none() || planned.inquiry.depends_on_directory()
+                        planned.answer.is_none()
+                            || !self.snapshot.has_permanent_ids
+                                && planned.inquiry.depends_on_directory()
                     })
             }
         }
     }
 
     fn plan_open_answer(self, inquiry: &Inquiry) -> Option<PlannedAnswer> {
-        let rejection = match inquiry.reference.action {
-            Action::Accept => None,
-            Action::Reject(reason) => Some(reason),
-            Action::RequestStatus | Action::FollowUp(_) => return None,
-        };
         let (transaction, timestamp_ms) = self.gateway.open_payments.find_payment(
             inquiry.get_reservation_key()?,
             self.gateway.bank.client.get_group().get_keyring(),
         )?;
-        (self.agent.is_answer_to(inquiry, &transaction, timestamp_ms))
-            .then(|| self.plan_answer(inquiry, &transaction, rejection))
-    }
-
-    fn plan_answer(
-        self,
-        inquiry: &Inquiry,
-        transaction: &Transaction,
-        rejection: Option<types::ReasonCode>,
-    ) -> PlannedAnswer {
-        let payee = transaction.get_body().operation.get_target();
-        PlannedAnswer {
-            answer: Answer {
-                member: self.agent.member,
-                payee: *payee.expect("a Reserve has a payee"),
-                payment: ReservationKey::from_transaction(transaction)
-                    .expect("a Reserve has an id"),
-                rejection,
-            },
-            summary: self.agent.summarize_original(inquiry, transaction),
-        }
+        (self.agent).plan_open_answer(inquiry, (&transaction, timestamp_ms))
     }
 
     async fn send_transfers(self, mut plan: Plan) -> Result<MessageReport, HttpError> {
@@ -246,11 +217,6 @@ impl Submission<'_> {
     }
 
     async fn send_row(self, row: &mut PlannedRow) -> Result<TransferStatus, HttpError> {
-        self.decide_row(row).await?;
-        Ok(row.get_iso_status())
-    }
-
-    async fn decide_row(self, row: &mut PlannedRow) -> Result<Decision, HttpError> {
         let signer = row
             .signer
             .or(row.payment.transfer.map(|transfer| transfer.payer));
@@ -258,7 +224,8 @@ impl Submission<'_> {
             HttpError::create_unavailable("the key of the settlement account is missing")
         })?;
         let key = self.snapshot.get_key(signer)?;
-        Ok(self.gateway.sender.send_row(row, signer, key).await?)
+        self.gateway.sender.send_row(row, signer, key).await?;
+        Ok(row.get_iso_status())
     }
 
     async fn send_references(
@@ -267,14 +234,10 @@ impl Submission<'_> {
         mut inquiries: Vec<PlannedInquiry>,
     ) -> Result<MessageReport, HttpError> {
         let message_type = message.message_type;
-        let check_agents = |inquiry| Box::pin(self.check_agents(message_type, inquiry));
-        let unresolved = (inquiries.iter().map(|planned| &planned.inquiry))
-            .filter(|inquiry| inquiry.agent_error.is_some());
-        try_join_all(Vec::from_iter(unresolved.map(check_agents))).await?;
         let results = join_all(Vec::from_iter(
             inquiries
                 .iter_mut()
-                .map(|planned| self.send_inquiry(message_type, planned)),
+                .map(|planned| self.send_inquiry(planned)),
         ))
         .await;
         // The statuses for an answer and for a status request are those of the original payments.
@@ -288,165 +251,43 @@ impl Submission<'_> {
         ))
     }
 
-    /// Fails if the directory does not resolve the agents of `inquiry`, and it is no resending.
-    async fn check_agents(
-        self,
-        message_type: MessageType,
-        inquiry: &Inquiry,
-    ) -> Result<(), HttpError> {
-        if let (Some(error), Action::FollowUp(fields)) =
-            (&inquiry.agent_error, &inquiry.reference.action)
-            && (self.find_resending(message_type, inquiry, fields).await?).is_none()
-        {
-            return Err(HttpError::create_invalid(anyhow::anyhow!("{error}")));
-        }
-        Ok(())
-    }
-
-    async fn find_resending(
-        self,
-        message_type: MessageType,
-        inquiry: &Inquiry,
-        fields: &FollowUpFields,
-    ) -> Result<Option<PlannedRow>, HttpError> {
-        let claim = self.agent.get_own_claim(message_type, fields);
-        let Finding::Found(StoredPayment { receipt, .. }) = self.look_up_claim(claim).await? else {
-            return Ok(None);
-        };
-        let row = (self.agent).recognize_resending(message_type, (inquiry, fields), &receipt);
-        if let Some(row) = &row {
-            let signer = self.snapshot.get_void_signer()?;
-            let signer = (signer, self.snapshot.get_key(signer)?);
-            (self
-                .gateway
-                .sender
-                .renew_ids(&row.payment, Some(&receipt), signer))
-            .await?;
-        }
-        Ok(row)
-    }
-
     async fn send_inquiry(
         self,
-        message_type: MessageType,
         planned: &mut PlannedInquiry,
     ) -> (PaymentSummary, Result<TransferStatus, HttpError>) {
-        let (inquiry, answer) = (&planned.inquiry, &mut planned.answer);
-        let result = match &inquiry.reference.action {
-            Action::Accept => self.send_answer(inquiry, answer.take(), None).await,
-            &Action::Reject(reason) => self.send_answer(inquiry, answer.take(), Some(reason)).await,
-            Action::RequestStatus => Box::pin(self.report_status(inquiry)).await,
-            Action::FollowUp(fields) => {
-                let ids = TransferIds {
-                    transaction_id: Some(fields.id.as_str().into()),
-                    ..TransferIds::default()
-                };
-                let result = Box::pin(self.send_follow_up(message_type, inquiry, fields)).await;
-                return (
-                    PaymentSummary {
-                        ids,
-                        ..PaymentSummary::default()
-                    },
-                    result,
-                );
-            }
+        let (inquiry, answer) = (&planned.inquiry, planned.answer.take());
+        let process_inquiry = async {
+            let original_permit = match inquiry.reference.action {
+                Action::FollowUp(_) => {
+                    Some(Box::pin(self.gateway.admission.reserve_original()).await?)
+                }
+                _ => None,
+            };
+            let mut exchange = Exchange {
+                submission: self,
+                original_permit,
+            };
+            (self.agent.process_inquiry(inquiry, answer, &mut exchange)).await
         };
-        match result {
+        match process_inquiry.await {
             Ok((summary, status)) => (summary, Ok(status)),
             Err(error) => (inquiry.summarize_reference(), Err(error)),
         }
     }
+}
 
-    async fn send_answer(
-        self,
-        inquiry: &Inquiry,
-        open_answer: Option<PlannedAnswer>,
-        rejection: Option<types::ReasonCode>,
-    ) -> Result<Report, HttpError> {
-        let PlannedAnswer { answer, summary } = match open_answer {
-            Some(answer) => answer,
-            None => match Box::pin(self.select_payment(inquiry)).await? {
-                Finding::Found(StoredPayment { receipt, .. })
-                    if receipt.proof.outcome == Outcome::Reserved =>
-                {
-                    self.plan_answer(inquiry, &receipt.transaction, rejection)
-                }
-                finding => return Ok(self.agent.report_finding(inquiry, finding)),
-            },
-        };
-        match self
-            .gateway
-            .sender
-            .send_answer(answer, self.snapshot.get_key(answer.payee)?)
-            .await?
-        {
-            true => Ok((summary, Inquiry::get_answered_status(rejection))),
-            false => Box::pin(self.report_status(inquiry)).await,
-        }
-    }
+/// The network, for one transaction of a request.
+struct Exchange<'a> {
+    submission: Submission<'a>,
+    /// Accounts for the original of a follow-up.
+    original_permit: Option<OriginalPermit<'a>>,
+}
 
-    async fn report_status(self, inquiry: &Inquiry) -> Result<Report, HttpError> {
-        Ok(self
-            .agent
-            .report_finding(inquiry, self.select_payment(inquiry).await?))
-    }
+impl Network for Exchange<'_> {
+    type Error = HttpError;
 
-    async fn send_follow_up(
-        self,
-        message_type: MessageType,
-        inquiry: &Inquiry,
-        fields: &FollowUpFields,
-    ) -> Result<TransferStatus, HttpError> {
-        let mut permit = self.gateway.admission.reserve_original().await?;
-        let original = self
-            .select_payment(inquiry)
-            .await?
-            .map_found(StoredPayment::into_holder);
-        let mut row = self.agent.plan_follow_up(
-            message_type,
-            (inquiry, fields),
-            original,
-            self.snapshot.get_void_signer()?,
-        );
-        // As for an answer, the plaintext is not kept while the transaction settles.
-        let mut original_bytes = 0;
-        if let Some(original) = &mut row.payment.details.original {
-            original.transaction = original.transaction.copy_undecoded();
-            original_bytes = original.transaction.get_bytes().len();
-        }
-        permit.shrink_to_size(original_bytes);
-        let resent_row = match row.signer {
-            Some(_) => {
-                let decision = self.decide_row(&mut row).await?;
-                let holder = (decision.receipt).filter(|_| !decision.status.is_own_outcome());
-                holder.and_then(|holder| {
-                    (self.agent).recognize_resending(message_type, (inquiry, fields), &holder)
-                })
-            }
-            // Nothing is sent, but an earlier sending may have found the original.
-            None => self.find_resending(message_type, inquiry, fields).await?,
-        };
-        Ok(resent_row.unwrap_or(row).get_iso_status())
-    }
-
-    async fn select_payment(self, inquiry: &Inquiry) -> Result<Finding<StoredPayment>, HttpError> {
-        let look_up_claim = |claim| async move {
-            // The snapshot of this request has raised the client's high-water mark to a current height.
-            if self.agent.is_unselectable_claim(inquiry, &claim) {
-                let client = &self.gateway.bank.client;
-                match Box::pin(client.get_dated_settlement(claim.clone(), None)).await {
-                    Ok(None) => return Ok(Finding::Absent),
-                    Err(error) if error.is_outside_scope() => return Ok(Finding::Foreign),
-                    result => drop(result?),
-                }
-            }
-            self.look_up_claim(claim).await
-        };
-        self.agent.select_payment(inquiry, look_up_claim).await
-    }
-
-    async fn look_up_claim(self, claim: Claim) -> Result<Finding<StoredPayment>, HttpError> {
-        let sender = &self.gateway.sender;
+    async fn look_up_claim(&mut self, claim: Claim) -> Result<Finding<StoredPayment>, HttpError> {
+        let sender = &self.submission.gateway.sender;
         match sender.look_up_current_claim(claim).await {
             Ok(None) => Ok(Finding::Absent),
             Ok(Some(settled)) => {
@@ -459,6 +300,47 @@ impl Submission<'_> {
             Err(error) if error.is_outside_scope() => Ok(Finding::Foreign),
             Err(error) => Err(error.into()),
         }
+    }
+
+    async fn send_answer(&mut self, planned: &PlannedAnswer) -> Result<bool, HttpError> {
+        let Submission {
+            gateway, snapshot, ..
+        } = self.submission;
+        let answer = Answer {
+            member: gateway.member,
+            payee: planned.payee,
+            payment: planned.payment,
+            rejection: planned.rejection,
+        };
+        let key = snapshot.get_key(answer.payee)?;
+        Ok(gateway.sender.send_answer(answer, key).await?)
+    }
+
+    async fn send_follow_up(&mut self, row: &mut PlannedRow) -> Result<(), HttpError> {
+        // As for an answer, the plaintext is not kept while the transaction settles.
+        let mut original_bytes = 0;
+        if let Some(original) = &mut row.payment.details.original {
+            original.transaction = original.transaction.copy_undecoded();
+            original_bytes = original.transaction.get_bytes().len();
+        }
+        if let Some(permit) = &mut self.original_permit {
+            permit.shrink_to_size(original_bytes);
+        }
+        self.submission.send_row(row).await.map(drop)
+    }
+
+    async fn renew_ids(
+        &mut self,
+        payment: &Payment,
+        receipt: &SettlementReceipt,
+    ) -> Result<(), HttpError> {
+        let (sender, signer) = (&self.submission.gateway.sender, self.get_void_signer()?);
+        let signer = (signer, self.submission.snapshot.get_key(signer)?);
+        Ok(sender.renew_ids(payment, Some(receipt), signer).await?)
+    }
+
+    fn get_void_signer(&self) -> Result<AccountId, HttpError> {
+        self.submission.snapshot.get_void_signer()
     }
 }
 

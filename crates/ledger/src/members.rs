@@ -185,7 +185,8 @@ pub(crate) fn approve_directory(
     }
     let directory = decode_directory()?;
     // This takes quadratic time, so a single member must not be able to cause it.
-    let is_valid = directory.validate_profiles(&ledger.members.names).is_ok();
+    let is_valid = directory.validate_profiles(&ledger.members.names).is_ok()
+        && (!ledger.rules.has_permanent_routing_ids() || only_appends_ids(ledger, &directory));
     check_condition(is_valid, Outcome::InvalidDirectory)?;
     clear_approvals(ledger);
     if ledger.rules.has_version_3() {
@@ -195,6 +196,18 @@ pub(crate) fn approve_directory(
     Ok(())
 }
 
+/// Returns whether `next` leaves each routing id with the member that has or had it.
+fn only_appends_ids(ledger: &Ledger, next: &Directory) -> bool {
+    let (Some(previous), Some(genesis)) = (ledger.get_directory(), ledger.network.get_genesis())
+    else {
+        return true;
+    };
+    let former_ids = FormerRoutingIds::from_record(find_record(ledger, FormerRoutingIds::HOLDER));
+    (former_ids.add_genesis_losses(genesis, previous))
+        .check_growth(previous, next)
+        .is_ok()
+}
+
 /// Records the routing ids that the members lose by the adoption of `next`.
 fn record_former_ids(ledger: &mut Ledger, next: &Directory) {
     let holder = FormerRoutingIds::HOLDER;
@@ -202,8 +215,7 @@ fn record_former_ids(ledger: &mut Ledger, next: &Directory) {
     else {
         return;
     };
-    let stored = find_record(ledger, holder).and_then(|record| record.directory.clone());
-    let mut former_ids = FormerRoutingIds(stored.unwrap_or_default());
+    let mut former_ids = FormerRoutingIds::from_record(find_record(ledger, holder));
     former_ids.record_losses(previous, next);
     if former_ids != FormerRoutingIds::default() {
         edit_record(ledger, holder).directory = Some(former_ids.0);

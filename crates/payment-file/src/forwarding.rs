@@ -8,12 +8,12 @@ use jiff::Timestamp;
 use vatrena_types::{CurrencyCode, RoutingId, format_amount};
 
 use crate::document::read_amount;
-use crate::pacs008::NOT_PROVIDED;
+use crate::pacs008::{NOT_PROVIDED, fits_id_element};
 use crate::synthesis::{
     create_agent, create_amount, create_date, create_supplement, get_follow_up_names,
 };
 use crate::xml::{Element, Leaves};
-use crate::{Document, FollowUpSummary, MessageType, PaymentSummary, find_minor_unit};
+use crate::{Document, FollowUpSummary, MessageType, PaymentSummary, TransferIds, find_minor_unit};
 
 /// The elements of a `CdtTrfTxInf` that are forwarded.
 const TRANSFER_ELEMENTS: &[&str] = &[
@@ -203,6 +203,25 @@ fn restrict_agent(
         .collect()
 }
 
+/// Removes each id from `transaction` that would name another payment than the one with `ids`, and returns those as
+/// supplements. Only an id with the text of a short form does so, and an `InstrId` that it leaves alone.
+fn restrict_ids(transaction: &mut Element, ids: &TransferIds) -> Vec<Element> {
+    let mut remove_id = |name: &str, own_id: &Option<Box<str>>| {
+        let parent = transaction.find_element_mut("PmtId")?;
+        parent
+            .find_text(name)
+            .filter(|text| own_id.is_none() && fits_id_element(text))?;
+        create_supplement(&format!("PmtId/{name}"), &parent.take_child(name)?.text)
+    };
+    let supplement = remove_id("TxId", &ids.transaction_id);
+    let needs_claim = ids.uetr.is_none() && ids.transaction_id.is_none();
+    let other_supplement = needs_claim.then(|| remove_id("InstrId", &ids.instruction_id));
+    supplement
+        .into_iter()
+        .chain(other_supplement.flatten())
+        .collect()
+}
+
 impl Document {
     /// Writes the ledger's fields into a pacs.008 whose ids and amount are those of `payment`.
     pub fn write_transfer(mut self, payment: &PaymentSummary) -> Result<Self> {
@@ -211,6 +230,8 @@ impl Document {
         let transaction = self.find_transaction()?;
         transaction.retain_children(&[TRANSFER_ELEMENTS]);
         transaction.write_amounts("IntrBkSttlmAmt", &payment.amount);
+        let supplements = restrict_ids(transaction, &payment.ids);
+        transaction.children.extend(supplements);
         write_settlement(transaction, payment.date, agents.each_ref());
         if !has_group_date && transaction.find_element("IntrBkSttlmDt").is_none() {
             (transaction.children).extend(create_date("IntrBkSttlmDt", payment.date));

@@ -47,8 +47,8 @@ pub use document::{Document, MAX_DOCUMENT_BYTES, StatedTransfer, validate_messag
 pub use message_type::MessageType;
 pub use pacs002::{TransferStatus, format_status_report, write_status_report};
 pub use pacs008::{
-    ID_ATTRIBUTES, INSTRUCTION_ID_ATTRIBUTE, IdReading, Message, SETTLEMENT_DATE_ATTRIBUTE,
-    TransferIds, get_sender_reference,
+    ID_ATTRIBUTES, INSTRUCTION_ID_ATTRIBUTE, Message, SETTLEMENT_DATE_ATTRIBUTE, TransferIds,
+    get_sender_reference,
 };
 pub use problems::{Problems, ReasonCode, Refusal, quote_cell};
 pub use references::{

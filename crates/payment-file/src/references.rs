@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use vatrena_types::{self as types, AccountId, CurrencyCode, Day, RoutingId};
 
-use crate::IdReading;
 use crate::dates::{check_is_due, normalize_date};
 use crate::document::{encode_document, read_amount};
 use crate::pacs008::{
@@ -306,7 +305,7 @@ impl<'a> Scope<'a> {
             uetr: read_id("OrgnlUETR"),
         };
         ensure!(
-            !ids.list_lookup_ids(IdReading::Expanded)?.is_empty(),
+            !ids.list_lookup_ids()?.is_empty(),
             "nothing identifies the payment: there is no OrgnlTxId and no OrgnlUETR"
         );
         let group = self

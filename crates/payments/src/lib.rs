@@ -19,7 +19,10 @@ mod row;
 mod status;
 
 pub use accounts::{Accounts, NamedRows, Payer, PayerError, check_settlement_account};
-pub use agent::{Agent, Delivery, Finding, Inquiry, Mismatch, OutgoingMessage, StoredPayment};
+pub use agent::{
+    Agent, Delivery, Finding, Inquiry, Mismatch, Network, OutgoingMessage, PlannedAnswer, Report,
+    StoredPayment,
+};
 pub use binding::{Binding, BindingState};
 pub use kind::PaymentKind;
 pub use marker::{MarkerConflict, RowsMarker};

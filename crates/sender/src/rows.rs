@@ -108,7 +108,7 @@ impl Sender {
             None => self.encrypt_and_send(payment, key).await?,
             Some(reason) => self.send_void(payment, reason, (signer, key)).await?,
         };
-        for marker in payment.list_reuse_markers(&decision, self.compute_first_date()) {
+        if let Some(marker) = payment.create_reuse_marker(&decision, self.compute_first_date()) {
             self.send_void(&marker, ReasonCode::NARRATIVE, (signer, key))
                 .await?;
         }

@@ -50,6 +50,11 @@ impl RoutingId {
                 .split_branch_code()
                 .is_some_and(|(bic, _)| bic == self.0)
     }
+
+    /// Returns whether one of the two ids covers the other.
+    pub fn overlaps_id(&self, other: &Self) -> bool {
+        self.covers_agent(other) || other.covers_agent(self)
+    }
 }
 
 define_validated_text!(
@@ -233,6 +238,16 @@ impl Directory {
     /// Returns the member that has the routing id `agent`.
     pub fn find_agent(&self, agent: &RoutingId) -> Option<&MemberProfile> {
         self.members.iter().find(|profile| profile.is_agent(agent))
+    }
+
+    /// Iterates over the members that have `agent`, its head office or one of its branches.
+    pub fn iter_owners(&self, agent: &RoutingId) -> impl Iterator<Item = AccountId> {
+        let is_owner =
+            |profile: &&MemberProfile| profile.routing_ids.iter().any(|id| id.overlaps_id(agent));
+        self.members
+            .iter()
+            .filter(is_owner)
+            .map(|profile| profile.name)
     }
 
     /// Returns the member for which the name `account` is reserved, as a settlement account or by a prefix.

@@ -100,7 +100,7 @@ pub use feed_partition::{
     FeedPartition, FeedPartitionError, MAX_FEED_PARTITION_COUNT, PartitionKey,
 };
 pub use follow_up::{FollowUp, Original};
-pub use former_routing_ids::FormerRoutingIds;
+pub use former_routing_ids::{FormerRoutingIds, RoutingIdError};
 pub use genesis::{
     Currency, GENESIS_VERSION, Genesis, GenesisError, LegacyCommitRule, Parameters, Validator,
     is_valid_host,

@@ -195,11 +195,9 @@ class _PaymentCheck:
         return min(statuses, default=("", ""))
 
     def _is_ambiguous(self, exchange: Exchange) -> bool:
-        """Return whether a status request also fits a second payment with another account."""
-        return not exchange.request.find_text("/CdtrAcct/Id/IBAN") and any(
-            item.request.type is MessageType.PAYMENT
-            and item.transfer.amount == self._transfer.amount
-            and item.start_time < exchange.end_time
+        """Return whether a second payment may have had the ids of a status request."""
+        return any(
+            item.request.type is MessageType.PAYMENT and item.start_time < exchange.end_time
             for item in self._conflicts
         )
 

@@ -115,12 +115,13 @@ class HubTraffic:
             calls = [payment] * self._random.choice([1, 1, 2])
             calls.append((debtor, messages.format_status_request(transfer), transfer))
             status = self._post_concurrently(calls)[0]
-            is_ambiguous = self._repeat_payment(transfer)
-            if transfer.creditor_bank not in self.hubs:
-                continue
-            if status == "ACSC" and self._random.randrange(2):
-                self._recall_payment(transfer, is_complete=is_ambiguous)
-            if self._random.randrange(2):
+            has_creditor = transfer.creditor_bank in self.hubs
+            is_recalled = has_creditor and status == "ACSC" and self._random.randrange(2)
+            # After the reuse of its id, no recall selects the payment.
+            if is_recalled:
+                self._recall_payment(transfer)
+            self._repeat_payment(transfer)
+            if has_creditor and self._random.randrange(2):
                 self._return_payment(transfer)
 
     def _build_transfer(self, debtor: str) -> Transfer:
@@ -144,30 +145,24 @@ class HubTraffic:
         self._transfers[debtor, transfer.tx_id] = transfer
         return transfer
 
-    def _repeat_payment(self, transfer: Transfer) -> bool:
-        """Resend `transfer`, also with another payload or amount, and ask for the statuses.
-
-        Return whether a second payment was sent that only a complete quotation tells from it.
-        """
+    def _repeat_payment(self, transfer: Transfer) -> None:
+        """Resend `transfer`, also with another payload or amount, and ask for the statuses."""
         debtor, other = transfer.debtor_bank, replace(transfer, creditor_iban=messages.OTHER_IBAN)
         # Its `EndToEndId` differs too, which is all that the status request quotes of the amount.
         different = replace(transfer, amount=transfer.amount + 5 * _CENT)
-        reuse = (debtor, messages.format_payment(other), other)
         calls = [
             (debtor, messages.format_payment(transfer), transfer),
-            reuse,
+            (debtor, messages.format_payment(other), other),
             (debtor, messages.format_status_request(transfer), transfer),
             (debtor, messages.format_status_request(transfer, is_complete=True), transfer),
             (debtor, messages.format_status_request(other, is_complete=True), other),
             (debtor, messages.format_payment(different), different),
             (debtor, messages.format_status_request(different), different),
         ]
-        calls = self._random.sample(calls, 4)
-        self._post_concurrently(calls)
-        return reuse in calls
+        self._post_concurrently(self._random.sample(calls, 4))
 
-    def _recall_payment(self, transfer: Transfer, *, is_complete: bool) -> None:
-        recall = messages.format_recall(transfer, transfer.tx_id, is_complete=is_complete)
+    def _recall_payment(self, transfer: Transfer) -> None:
+        recall = messages.format_recall(transfer, transfer.tx_id)
         self._post_concurrently([(transfer.debtor_bank, recall, transfer)] * 2)
         if self._random.randrange(2):
             refusal = messages.format_recall_refusal(transfer, f"R-{transfer.amount}")

@@ -152,7 +152,7 @@ def format_return(transfer: Transfer, return_id: str, amount: Decimal, reason: s
     return _format_document(MessageType.RETURN, header, transaction)
 
 
-def format_recall(transfer: Transfer, recall_id: str, *, is_complete: bool = False) -> str:
+def format_recall(transfer: Transfer, recall_id: str) -> str:
     transaction = format_element(
         "Undrlyg/TxInf",
         format_element("CxlId", recall_id),
@@ -160,7 +160,7 @@ def format_recall(transfer: Transfer, recall_id: str, *, is_complete: bool = Fal
         _format_amount("OrgnlIntrBkSttlmAmt", transfer.amount),
         format_element("OrgnlIntrBkSttlmDt", transfer.date),
         _format_reason("CxlRsnInf", "DUPL"),
-        _format_original_reference(transfer, is_complete=is_complete),
+        _format_original_reference(transfer),
     )
     assignment = _format_assignment(transfer.debtor_bank, transfer.creditor_bank)
     return _format_document(MessageType.RECALL, assignment, transaction)

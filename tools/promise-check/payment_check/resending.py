@@ -1,4 +1,4 @@
-"""Resends every message of three hubs on later days, while ids are reused and BICs move.
+"""Resends every message of three hubs on later days, while their ids are reused.
 
 The hubs send one message at a time, so each change of a balance belongs to one message.
 """
@@ -57,8 +57,6 @@ class ResendingCampaign:
         self._random, self._findings = random.Random(scenario.seed), Findings()
         self._retention_days = self._random.choice(_RETENTION_DAYS)
         self._gateways: dict[str, Gateways] = {}
-        self._owners = {bank: bank for bank in _BANKS}
-        """By the bank that first had a BIC, the member that has it now."""
         self._messages: list[_Message] = []
         self._payments: list[tuple[Transfer, str]] = []
         """Each with its `EndToEndId`."""
@@ -91,7 +89,7 @@ class ResendingCampaign:
             gateways.kill_instances()
         network.restart_nodes(network.get_time() + datetime.timedelta(1))
         if self._random.randrange(4) == 0:
-            self._exchange_bics()
+            self._check_exchange_of_bics()
         days = self._random.choice([*_RETENTION_DAYS, *[self._retention_days] * 12])
         if days != self._retention_days:
             self._retention_days = days
@@ -100,16 +98,15 @@ class ResendingCampaign:
         for gateways in self._gateways.values():
             gateways.start_instances()
 
-    def _exchange_bics(self) -> None:
+    def _check_exchange_of_bics(self) -> None:
         first, second = self._random.sample(_BANKS, 2)
-        self._owners |= {first: self._owners[second], second: self._owners[first]}
         bics = {BICS[first]: BICS[second], BICS[second]: BICS[first]}
         text = self._network.require_success("member", "directory")
         text = re.sub("|".join(bics), lambda match: bics[match[0]], text)
         (self._network.directory / "directory.toml").write_text(text)
-        for bank in _BANKS:
-            self._network.require_success("member", "approve", "directory.toml", client=bank)
-        self._findings.counts["exchanges of BICs"] += 1
+        result = self._network.run_command("member", "approve", "directory.toml", client=first)
+        description = f"the exchange of {bics} has the exit code {result.returncode}"
+        self._findings.check_condition(result.returncode == 1, "permanent BIC", description)
 
     def _send_new_message(self) -> None:
         today, own_id = self._network.get_time().date(), str(self._random.randrange(_ID_COUNT))
@@ -137,7 +134,7 @@ class ResendingCampaign:
         for pattern in self._random.sample(_OPTIONAL_QUOTES, self._random.choice([0, 3, 6])):
             xml = re.sub(pattern, "", xml)
         request = _replace_end_to_end_id(request, end_to_end_id)
-        message = _Message(self._owners[bank], xml, request)
+        message = _Message(bank, xml, request)
         self._send_first_attempt(message, _AMOUNTS[0] * ("<PmtRtr>" in xml))
 
     def _send_payment(self, tx_id: str, today: datetime.date) -> None:
@@ -156,7 +153,7 @@ class ResendingCampaign:
             _replace_end_to_end_id(format_message(transfer), end_to_end_id)
             for format_message in (messages.format_payment, messages.format_status_request)
         )
-        message = _Message(self._owners[debtor], xml, request)
+        message = _Message(debtor, xml, request)
         self._send_first_attempt(message, transfer.amount)
 
     def _send_first_attempt(self, message: _Message, amount: Decimal) -> None:

@@ -33,6 +33,7 @@ pub async fn run_command() -> Result<Exit> {
     ))?;
     let options = NetworkOptions {
         id_retention_days: None,
+        has_previous_protocol: false,
         validator_count: Some(VALIDATOR_COUNT.into()),
         base_port: Some(find_free_ports()?),
         delta_ms: None,

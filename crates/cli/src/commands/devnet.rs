@@ -32,6 +32,15 @@ pub struct Arguments {
     /// Also run a gateway for each member, on two further ports each, and write DIR/gateways.json
     #[arg(long)]
     gateways: bool,
+    /// Create the network with the protocol version of the previous release, and activate no later one
+    #[arg(long)]
+    previous_protocol: bool,
+}
+
+/// The activation of this release's protocol version.
+struct Activation {
+    /// The last date of a payment under protocol version 1.
+    last_business_date: Option<Day>,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
@@ -41,15 +50,17 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         base_port: arguments.base_port,
         delta_ms: arguments.delta_ms,
         id_retention_days: arguments.id_retention_days,
+        has_previous_protocol: arguments.previous_protocol,
     };
     let network = LocalNetwork::open_directory(&arguments.dir, options)?;
     let last_business_date = (!network.genesis.get_rules().has_payment_ids())
         .then(|| find_last_business_date(&network))
         .flatten();
+    let activation = (!arguments.previous_protocol).then_some(Activation { last_business_date });
     let mut supervisor = Supervisor::start_validators(&network)?;
     let mut gateways = arguments.gateways.then(Supervisor::default);
     let result = tokio::select! {
-        result = supervise_network(&network, &mut supervisor, gateways.as_mut(), last_business_date) => result,
+        result = supervise_network(&network, &mut supervisor, gateways.as_mut(), activation) => result,
         () = signals.wait_for_signal() => Ok(Exit::Success),
     };
     gateways.unwrap_or_default().stop_services().await;
@@ -62,13 +73,15 @@ async fn supervise_network(
     network: &LocalNetwork,
     supervisor: &mut Supervisor,
     gateways: Option<&mut Supervisor>,
-    last_business_date: Option<Day>,
+    activation: Option<Activation>,
 ) -> Result<Exit> {
     let client = supervisor.wait_until_ready(network).await?;
-    match activate_latest_version(&client, network, last_business_date).await {
-        Ok(true) => drop(supervisor.wait_until_ready(network).await?),
-        Ok(false) => {}
-        Err(error) => print_diagnostic(format_args!("warning: {error:#}")),
+    if let Some(Activation { last_business_date }) = activation {
+        match activate_latest_version(&client, network, last_business_date).await {
+            Ok(true) => drop(supervisor.wait_until_ready(network).await?),
+            Ok(false) => {}
+            Err(error) => print_diagnostic(format_args!("warning: {error:#}")),
+        }
     }
     let mut no_gateways = Supervisor::default();
     let gateways = match gateways {

@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use vatrena_gateway::MAX_DIRECTORY_AGE;
 use vatrena_payments::check_settlement_account;
 use vatrena_types::{AccountId, Directory, Genesis, Operation, encode};
 
@@ -42,8 +41,12 @@ pub async fn approve_directory(arguments: ApproveArguments) -> Result<Exit> {
     let directory =
         complete_directory(directory, &session.genesis).with_context(describe_failure)?;
     check_settlement_accounts(&session).await?;
-    let previous = session.get_reader().get_directory().await?;
-    let moves_routing_id = previous.is_some_and(|previous| moves_routing_id(&previous, &directory));
+    if let Some(previous) = session.get_reader().get_directory().await? {
+        let former_ids = session.get_reader().get_former_routing_ids().await?;
+        (former_ids.add_genesis_losses(&session.genesis, &previous))
+            .check_growth(&previous, &directory)
+            .with_context(describe_failure)?;
+    }
     let member = session.select_member(arguments.member)?;
     let (_, key) = session.load_signer(member).await?;
     let instruction = Instruction {
@@ -57,12 +60,6 @@ pub async fn approve_directory(arguments: ApproveArguments) -> Result<Exit> {
         let committee = session.genesis.build_committee();
         match session.get_reader().get_directory().await {
             Ok(current) if current == Some(directory) => {
-                if moves_routing_id {
-                    print_diagnostic(format_args!(
-                        "waiting {MAX_DIRECTORY_AGE:?}, until no gateway pays the former member of a moved routing id"
-                    ));
-                    tokio::time::sleep(MAX_DIRECTORY_AGE).await;
-                }
                 print_diagnostic("the directory is in force")
             }
             _ => print_diagnostic(format_args!(
@@ -73,15 +70,6 @@ pub async fn approve_directory(arguments: ApproveArguments) -> Result<Exit> {
         }
     }
     Ok(exit)
-}
-
-/// Returns whether `previous` resolves a routing id of `next` to another member.
-fn moves_routing_id(previous: &Directory, next: &Directory) -> bool {
-    next.members.iter().any(|profile| {
-        let mut former_owners =
-            (profile.routing_ids.iter()).filter_map(|id| previous.find_agent(id));
-        former_owners.any(|owner| owner.name != profile.name)
-    })
 }
 
 /// Fails if a member holds another's settlement account, through which the directory would route that

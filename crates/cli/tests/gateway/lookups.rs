@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use vatrena_gateway::hub_client::format_answer;
-use vatrena_types::Directory;
+use vatrena_types::{Directory, Outcome};
 
 use crate::harness::changes::{prepare_change, submit_change};
 use crate::harness::{Devnet, Signal, send_signal};
 use crate::hub::*;
 
-/// Returns once the directory in force gives `bic` to the member at `index`.
-fn assign_bic(devnet: &Devnet, bic: &str, index: usize) {
+/// Returns the present directory, with `bic` at the member at `index`.
+fn format_directory(devnet: &Devnet, bic: &str, index: usize) -> String {
     let output = devnet.run_command("member directory").assert_exit(0);
     let mut directory: Directory = toml::from_str(&output.stdout).unwrap();
     let id = bic.parse().unwrap();
@@ -19,15 +19,11 @@ fn assign_bic(devnet: &Devnet, bic: &str, index: usize) {
         profile.routing_ids.retain(|other| *other != id);
     }
     directory.members[index].routing_ids.push(id);
-    approve_directory(devnet, toml::to_string(&directory).unwrap());
+    toml::to_string(&directory).unwrap()
 }
 
-fn approve_directory(devnet: &Devnet, text: String) {
-    devnet.write_file("directory.toml", text);
-    for member in ["member-0", "member-1"] {
-        let approve = format!("member approve directory.toml --member {member}");
-        devnet.run_command(&approve).assert_exit(0);
-    }
+fn move_bic(devnet: &Devnet, bic: &str, index: usize) {
+    devnet.replace_directory(|_| format_directory(devnet, bic, index));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -41,7 +37,14 @@ async fn a_message_right_after_a_change_of_the_directory_is_judged_by_the_new_on
         let (bic, id) = (format!("NEWBANK{index}"), format!("T{index}"));
         let payment = format_payment(&id, "1.00", false);
         let bank_index = random.random_range(0..2);
-        assign_bic(&devnet, &bic, bank_index);
+        devnet.write_file(
+            "directory.toml",
+            format_directory(&devnet, &bic, bank_index),
+        );
+        for member in ["member-0", "member-1"] {
+            let approve = format!("member approve directory.toml --member {member}");
+            devnet.run_command(&approve).assert_exit(0);
+        }
         for (hub, message) in [
             (&debtor, payment),
             (&creditor, format_return(&id, &id, "1.00")),
@@ -50,18 +53,32 @@ async fn a_message_right_after_a_change_of_the_directory_is_judged_by_the_new_on
             assert_eq!(hub.post_message(&message).await, "ACSC", "{message}");
         }
     }
-    assign_bic(&devnet, BIC_B, 2);
-    let payment = format_payment("MOVED", "1.00", false);
-    assert_eq!(debtor.post_message(&payment).await, "ACSC");
+}
+
+#[test]
+fn no_routing_id_moves_or_leaves_the_directory() {
+    let devnet = Devnet::start(3);
+    let directory = devnet.run_command("member directory").assert_exit(0).stdout;
+    for text in [
+        format_directory(&devnet, BIC_B, 2),
+        directory.replace(BIC_A, "NEWBANK0"),
+    ] {
+        devnet.write_file("directory.toml", &text);
+        (devnet.run_command("member approve directory.toml"))
+            .assert_exit(1)
+            .assert_contains("must keep it there");
+        assert_eq!(devnet.submit_directory(&text), Outcome::InvalidDirectory);
+    }
+    assert_eq!(devnet.run_command("member directory").stdout, directory);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_return_with_a_moved_bic_pays_nobody_if_both_owners_have_used_its_id() {
     const MOVED_BIC: &str = "NEWBANK0";
-    let devnet = start_devnet();
+    let devnet = Devnet::start_with_movable_ids(3, "--gateways");
     let creditor = Hub::open_connection(&devnet, 1).await;
     for index in [0, 2] {
-        assign_bic(&devnet, MOVED_BIC, index);
+        move_bic(&devnet, MOVED_BIC, index);
         let payment = format_payment("T1", "1.00", false).replace(BIC_A, MOVED_BIC);
         let debtor = Hub::open_connection(&devnet, index).await;
         assert_eq!(debtor.post_message(&payment).await, "ACSC");
@@ -97,14 +114,14 @@ async fn answer_at_paused_gateway(uetr: Option<&str>) {
         None => xml,
     };
     const MOVED_BIC: &str = "NEWBANK0";
-    let devnet = start_devnet();
+    let devnet = Devnet::start_with_movable_ids(3, "--gateways");
     let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
     let directory = devnet.get_directory();
     let submit = prepare_change(directory, "--set instant_timeout_ms=60000", &members);
     submit_change(directory, &submit);
     let mut creditor = Hub::open_connection(&devnet, 1).await;
     let reserve_payment = async |index, amount| {
-        assign_bic(&devnet, MOVED_BIC, index);
+        move_bic(&devnet, MOVED_BIC, index);
         let debtor = Hub::open_connection(&devnet, index).await;
         let payment = format_payment("T1", amount, true).replace(BIC_A, MOVED_BIC);
         let payment = add_uetr(payment, "");
@@ -146,7 +163,7 @@ async fn answer_at_paused_gateway(uetr: Option<&str>) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_resent_return_keeps_its_status_after_its_debtor_agent_has_left_the_directory() {
-    let devnet = start_devnet();
+    let devnet = Devnet::start_with_movable_ids(3, "--gateways");
     let [debtor, creditor] = [
         Hub::open_connection(&devnet, 0).await,
         Hub::open_connection(&devnet, 1).await,
@@ -155,9 +172,10 @@ async fn a_resent_return_keeps_its_status_after_its_debtor_agent_has_left_the_di
     let payment = format_payment("T1", "1.00", false);
     assert_eq!(debtor.post_message(&payment).await, "ACSC");
     assert_eq!(creditor.post_message(&format_message("R1")).await, "ACSC");
-    let directory = devnet.run_command("member directory").assert_exit(0).stdout;
-    approve_directory(&devnet, directory.replace(BIC_A, "NEWBANK0"));
+    devnet.replace_directory(|text| text.replace(BIC_A, "NEWBANK0"));
     assert_eq!(creditor.post_message(&format_message("R1")).await, "ACSC");
-    let response = (creditor.client).send_request("/v1/messages", Some(format_message("R2")));
-    assert_eq!(response.await.unwrap().0, 400);
+    assert_eq!(
+        creditor.post_message(&format_message("R2")).await,
+        "PDNG NARR"
+    );
 }

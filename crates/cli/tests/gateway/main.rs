@@ -10,6 +10,7 @@ mod readiness;
 mod renewals;
 mod resendings;
 mod round_trips;
+mod selection;
 mod spellings;
 
 use harness::changes::{prepare_change, submit_change};
@@ -184,6 +185,7 @@ async fn a_message_that_misquotes_its_payment_has_no_effect() {
                 &format!("</OrgnlTxId><OrgnlUETR>{UETR}</OrgnlUETR>"),
             )
     };
+    let add_own_uetr = |xml| add_uetr(xml).replace("f011", "f012");
     let quote_field =
         |xml: String, field: &str| xml.replace("<OrgnlTxRef>", &format!("<OrgnlTxRef>{field}"));
     let old_date = "<IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt>";
@@ -200,20 +202,24 @@ async fn a_message_that_misquotes_its_payment_has_no_effect() {
                     .replace(">T1<", ">T9<"),
                 "PDNG NARR",
             ),
+            (answer.clone(), "PDNG NARR"),
             (
                 quote_field(
-                    answer.clone(),
+                    add_own_uetr(answer.clone()),
                     "<IntrBkSttlmAmt Ccy=\"EUR\">0.01</IntrBkSttlmAmt>",
                 ),
                 "PDNG AM09",
             ),
             (quote_field(answer.clone(), old_date), "PDNG TM01"),
-            (format_answer("T1", BIC_A, Some("AC04")), "RJCT AC04"),
+            (
+                add_own_uetr(format_answer("T1", BIC_A, Some("AC04"))),
+                "RJCT AC04",
+            ),
         ] {
             assert_eq!(creditor.post_message(&answer).await, expected, "{answer}");
         }
     };
-    let payment = add_uetr(format_payment("T1", "10.00", true)).replace("f011", "f012");
+    let payment = add_own_uetr(format_payment("T1", "10.00", true));
     assert_eq!(
         tokio::join!(debtor.post_message(&payment), send_answers).0,
         "RJCT AC04"
@@ -556,7 +562,7 @@ async fn invalid_requests_are_refused_and_use_no_id() {
         (payment.repeat(2), 400, "second message"),
         (
             format_return("R1", "T1", "1.00").replace("InstdAgt", "InstgAgt"),
-            400,
+            200,
             "OrgnlTxRef/DbtrAgt",
         ),
         (

@@ -21,7 +21,10 @@ async fn a_message_that_is_dated_before_the_horizon_renews_its_ids() {
     let first_date = devnet.get_today();
     let messages = [
         format_payment("T1", "5.00", false),
-        format_return("R1", "T1", "1.00"),
+        format_return("R1", "T1", "1.00").replace(
+            "<RtrdIntr",
+            &format!("<OrgnlIntrBkSttlmDt>{first_date}</OrgnlIntrBkSttlmDt><RtrdIntr"),
+        ),
     ];
     for _ in 0..3 {
         for (index, message) in messages.iter().enumerate() {

@@ -6,6 +6,7 @@
 pub mod changes;
 pub mod clock;
 pub mod cluster;
+pub mod directory;
 mod signals;
 
 use std::fs::{self, File};

@@ -1,5 +1,6 @@
 //! A payment is identified by the ids that its sender gave, and its status is its own.
 
+use crate::harness::Devnet;
 use crate::harness::{Output, create_command};
 use crate::{IBAN, Network, read_case, read_message};
 
@@ -170,7 +171,7 @@ fn transactions_are_told_apart_by_their_ids() {
 
 #[test]
 fn a_settled_transaction_stays_settled_when_it_would_no_longer_be_sent() {
-    let mut network = Network::start();
+    let mut network = Network::open_accounts(Devnet::start_with_movable_ids(3, ""));
     // This date has begun in the earliest time zone, and not in the latest, which is 26 hours behind.
     let today = jiff::tz::Offset::constant(14)
         .to_datetime(jiff::Timestamp::now())
@@ -197,14 +198,7 @@ fn a_settled_transaction_stays_settled_when_it_would_no_longer_be_sent() {
         .assert_exit(0)
         .assert_contains("this run moved nothing");
 
-    let directory = network.devnet.run_command("member directory").stdout;
-    network
-        .devnet
-        .write_file("directory.toml", directory.replace("BANKBBBB", "BANKZZZZ"));
-    for index in 0..2 {
-        let arguments = format!("member approve directory.toml --member member-{index}");
-        network.devnet.run_command(&arguments).assert_exit(0);
-    }
+    (network.devnet).replace_directory(|text| text.replace("BANKBBBB", "BANKZZZZ"));
     // The first message has no creditor account, so only its creditor agent names its payee.
     pay_in_zone(&network, "EAST-14", ["ACSC"; 2]);
     network

@@ -2,20 +2,11 @@
 
 use std::io::Read;
 
+use crate::harness::Devnet;
 use crate::messages::{create_message, format_ids};
 use crate::{Network, read_message};
 
 impl Network {
-    pub fn change_directory(&self, edit_text: impl Fn(&str) -> String) {
-        let directory = self.devnet.run_command("member directory").stdout;
-        self.devnet
-            .write_file("directory.toml", edit_text(&directory));
-        for index in 0..2 {
-            let arguments = format!("member approve directory.toml --member member-{index}");
-            self.devnet.run_command(&arguments).assert_exit(0);
-        }
-    }
-
     /// Refuses anonymous clients, and writes `bank-INDEX.toml` with the scopes `submit` and `read-own`.
     fn require_credentials(&mut self) {
         for index in 0..3 {
@@ -103,7 +94,7 @@ fn a_report_is_complete_or_absent_and_the_exit_code_tells_what_moved() {
 
 #[test]
 fn a_wrong_payee_bic_refuses_the_file_and_a_changed_one_does_not_prevent_its_rerun() {
-    let mut network = Network::start();
+    let mut network = Network::open_accounts(Devnet::start_with_movable_ids(3, ""));
     let rows = "payer,payee,payee_bic,amount\nacme,emma,BANKBBBB,1\nacme2,finn,BANKBBBB,2";
     for options in ["--batch-id payroll --dry-run", "--batch-id payroll"] {
         (network.pay_text(&rows.replacen("BANKBBBB", "BANKCCCC", 1), options))
@@ -119,7 +110,9 @@ fn a_wrong_payee_bic_refuses_the_file_and_a_changed_one_does_not_prevent_its_rer
         network.pay_text(text, options).assert_exit(0);
     }
 
-    network.change_directory(|directory| directory.replace("BANKBBBB", "BANKZZZZ"));
+    network
+        .devnet
+        .replace_directory(|directory| directory.replace("BANKBBBB", "BANKZZZZ"));
     for lacks_key in [false, true] {
         if lacks_key {
             std::fs::remove_file(network.devnet.get_directory().join("keys/acme2.key")).unwrap();
@@ -138,7 +131,7 @@ fn a_wrong_payee_bic_refuses_the_file_and_a_changed_one_does_not_prevent_its_rer
 
 #[test]
 fn a_paid_transaction_without_accounts_is_not_rejected_when_its_bics_change() {
-    let mut network = Network::start();
+    let mut network = Network::open_accounts(Devnet::start_with_movable_ids(3, ""));
     let mut message = read_message("no-accounts.xml", 1).replace("BANKAAAA", "BANKCCCC");
     message.replace_range(
         message.find("<DbtrAcct>").unwrap()..message.find("<DbtrAgt>").unwrap(),
@@ -147,7 +140,7 @@ fn a_paid_transaction_without_accounts_is_not_rejected_when_its_bics_change() {
     network.pay_text(&message, "").assert_exit(0);
     network.assert_credits(&[("member-1.EUR", 100)]);
     // The creditor agent moves to member-0.
-    network.change_directory(|text| {
+    network.devnet.replace_directory(|text| {
         text.replace("BANKBBBB", "BANKZZZZ")
             .replace("BANKAAAA", "BANKBBBB")
     });
@@ -156,7 +149,9 @@ fn a_paid_transaction_without_accounts_is_not_rejected_when_its_bics_change() {
         .assert_exit(0)
         .assert_contains("this run moved nothing");
     // Without its debtor agent, nothing shows which member owns the ids.
-    network.change_directory(|text| text.replace("BANKCCCC", "BANKYYYY"));
+    network
+        .devnet
+        .replace_directory(|text| text.replace("BANKCCCC", "BANKYYYY"));
     network.pay_text(&message, "").assert_exit(4);
     network.assert_statuses(&["PDNG"], &["DNOR"]);
     network.assert_credits(&[]);

@@ -196,13 +196,18 @@ fn an_instant_payment_between_banks_does_not_settle_without_an_answer() {
 
 #[test]
 fn a_settled_transaction_stays_settled_after_the_bics_of_its_agents_are_replaced() {
-    let mut network = Network::start_small();
+    let mut network = Network::observe_devnet(
+        Devnet::start_with_movable_ids(2, ""),
+        &["bob", "member-1.EUR"],
+    );
     let message = create_message_without_accounts(1);
     network.pay_text(&message, "").assert_exit(0);
     // The client of one bank has no other bank's keys.
     std::fs::remove_file(network.devnet.get_directory().join("keys/member-1.EUR.key")).unwrap();
     for (old_bic, new_bic) in [("BANKBBBB", "BANKYYYY"), ("BANKAAAA", "BANKZZZZ")] {
-        network.change_directory(|directory| directory.replace(old_bic, new_bic));
+        network
+            .devnet
+            .replace_directory(|directory| directory.replace(old_bic, new_bic));
         network.pay_text(&message, "").assert_exit(0);
         network.assert_statuses(&["ACSC"], &[]);
         for edited in [

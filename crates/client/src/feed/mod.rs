@@ -18,9 +18,9 @@ use vatrena_types::{
 pub use self::page::FeedPage;
 use self::{decoding::UndecodedPage, hedges::StreamHedges, page::verify_page, stream::FeedStream};
 use crate::{
-    Client, NodeError, NodeIndex, ReadError,
+    Client, ClientGroup, NodeError, NodeIndex, ReadError,
     clock::get_unix_time_ms,
-    proto::GetFeedRequest,
+    proto::{GetFeedRequest, GetFeedResponse},
     reads::{Answer, Freshness, Purpose},
     transport::RpcClient,
 };
@@ -83,6 +83,19 @@ impl Client {
         let height = self.find_current_height(self.compute_deadline()).await?;
         let position = FeedCursor::from_height(Height(height + 1));
         Ok(self.get_group().get_genesis().save_cursor(position))
+    }
+}
+
+impl ClientGroup {
+    /// Verifies `response`, the page of `subject` from `start` on that `node` has served, as a [`FeedReader`] does.
+    /// It neither checks the page's age nor decrypts its entries.
+    pub async fn verify_feed_page(
+        &self,
+        (subject, start): (FeedSubject, FeedCursor),
+        response: GetFeedResponse,
+        node: NodeIndex,
+    ) -> Result<FeedPage, NodeError> {
+        verify_page(&self.context, (subject, true), start, response, node).await
     }
 }
 

@@ -3,7 +3,7 @@
 use anyhow::{Error, Result, bail};
 use vatrena_types::{IdField, PaymentDetails, PaymentId, Reference, Uetr};
 
-use super::short_ids::{IdReading, parse_quoted_reference};
+use super::short_ids::parse_quoted_reference;
 use super::{INSTRUCTION_ID_ATTRIBUTE, TRANSACTION_ID_ATTRIBUTE};
 use crate::problems::{
     ReasonCode::{IllegibleId, InvalidFormat},
@@ -87,24 +87,23 @@ impl TransferIds {
     }
 
     /// Returns the id in `field`.
-    pub fn parse_id(&self, field: IdField, reading: IdReading) -> Result<Option<PaymentId>> {
+    pub fn parse_id(&self, field: IdField) -> Result<Option<PaymentId>> {
         let id = self.get_text(field).map(|text| match field {
             IdField::Uetr => parse_uetr(text).map(PaymentId::Uetr),
-            _ => parse_quoted_reference(get_element_name(field), text, reading)
-                .map(PaymentId::Reference),
+            _ => parse_quoted_reference(get_element_name(field), text).map(PaymentId::Reference),
         });
         id.transpose().map_err(Error::msg)
     }
 
     /// Lists the ids under which the ledger may know the payment, the most specific one first. Many banks
     /// repeat an `InstrId`, so it counts only alone.
-    pub fn list_lookup_ids(&self, reading: IdReading) -> Result<Vec<PaymentId>> {
+    pub fn list_lookup_ids(&self) -> Result<Vec<PaymentId>> {
         Ok(
             match [
-                self.parse_id(IdField::Uetr, reading)?,
-                self.parse_id(IdField::Reference, reading)?,
+                self.parse_id(IdField::Uetr)?,
+                self.parse_id(IdField::Reference)?,
             ] {
-                [None, None] => Vec::from_iter(self.parse_id(IdField::InstructionId, reading)?),
+                [None, None] => Vec::from_iter(self.parse_id(IdField::InstructionId)?),
                 ids => ids.into_iter().flatten().collect(),
             },
         )

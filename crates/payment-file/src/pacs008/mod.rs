@@ -11,7 +11,6 @@ use vatrena_types::PaymentDetails;
 pub(crate) use ids::NOT_PROVIDED;
 pub use ids::{ID_ATTRIBUTES, TransferIds};
 pub(crate) use message::{Totals, check_creation_time, check_settlement_method, read_message};
-pub use short_ids::IdReading;
 pub(crate) use short_ids::fits_id_element;
 pub(crate) use transaction::{convert_to_attributes, is_instant, parse_amount, read_agent};
 

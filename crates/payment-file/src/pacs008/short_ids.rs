@@ -18,15 +18,6 @@ const SEQUENCE_RADIX: u32 = 36;
 /// Replaces the start of a payer that does not fit. The `InstrId` then is the payer.
 const ELLIPSIS: char = '+';
 
-/// What the text of a short form stands for. A bank's own id may have such a text too.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum IdReading {
-    /// The longer id, or the sequence.
-    Expanded,
-    /// The id that has this text.
-    Literal,
-}
-
 /// Returns the id whose short form is `text`.
 fn expand_short_form(text: &str) -> Option<String> {
     let (prefix, digits) = text.split_at_checked(MAX_ID_CHARS - DIGIT_COUNT)?;
@@ -44,12 +35,8 @@ fn expand_short_form(text: &str) -> Option<String> {
 }
 
 /// Parses the id that the element `name` quotes, which may be a short form.
-pub(super) fn parse_quoted_reference(
-    name: &str,
-    text: &str,
-    reading: IdReading,
-) -> Result<Reference, String> {
-    let expanded = expand_short_form(text).filter(|_| reading == IdReading::Expanded);
+pub(super) fn parse_quoted_reference(name: &str, text: &str) -> Result<Reference, String> {
+    let expanded = expand_short_form(text);
     let text = expanded.as_deref().unwrap_or(text);
     // The stricter parser has the message for an invalid text.
     Reference::parse_lookup_input(text).or_else(|_| parse_reference(name, text))
@@ -86,25 +73,20 @@ pub fn fits_id_element(text: &str) -> bool {
         && !text.eq_ignore_ascii_case(NOT_PROVIDED)
 }
 
-/// Returns a text that [`parse_quoted_reference`] reads as `reference`. Only with `allows_literal` may that need
-/// [`IdReading::Literal`].
-fn format_reference(reference: &Reference, allows_literal: bool) -> Option<Box<str>> {
-    let is_reversible = |text: &str, reading| {
+/// Returns a text that [`parse_quoted_reference`] reads as `reference`.
+fn format_reference(reference: &Reference) -> Option<Box<str>> {
+    let is_reversible = |text: &str| {
         fits_id_element(text)
-            && (reading == IdReading::Literal || split_sequence(text).is_none())
-            && parse_quoted_reference("", text, reading).as_ref() == Ok(reference)
+            && split_sequence(text).is_none()
+            && parse_quoted_reference("", text).as_ref() == Ok(reference)
     };
     let text = reference.as_str();
-    if is_reversible(text, IdReading::Expanded)
-        || allows_literal && is_reversible(text, IdReading::Literal)
-    {
+    if is_reversible(text) {
         return Some(text.into());
     }
     let digits = text.replace('-', "").to_ascii_lowercase();
     let short_forms = ["", "uu:", "UU:"].map(|prefix| format!("{prefix}{digits}").into_boxed_str());
-    short_forms
-        .into_iter()
-        .find(|text| is_reversible(text, IdReading::Expanded))
+    short_forms.into_iter().find(|text| is_reversible(text))
 }
 
 impl TransferIds {
@@ -113,37 +95,27 @@ impl TransferIds {
         let (body, no_details) = (transaction.get_body(), PaymentDetails::default());
         let has_sequence =
             !transaction.has_ids() && matches!(body.operation, Operation::Pay { .. });
-        let convert_claims = |allows_literal| {
-            Self::from_claims(
-                transaction.get_details().unwrap_or(&no_details),
-                has_sequence.then_some((body.payer, body.sequence)),
-                transaction.is_version_6(),
-                allows_literal,
-            )
-        };
-        // An answer reads a short form only as the longer id, so a literal one would name another payment.
-        // An instant payment without another id is not delivered, and only its sender gets its status.
-        let answerable_ids = transaction
-            .is_instant_payment()
-            .then(|| convert_claims(false));
-        (answerable_ids.filter(Self::has_lookup_id)).unwrap_or_else(|| convert_claims(true))
+        Self::from_claims(
+            transaction.get_details().unwrap_or(&no_details),
+            has_sequence.then_some((body.payer, body.sequence)),
+            transaction.is_version_6(),
+        )
     }
 
     /// Returns the ids of a payment that claims those in `details`, or else the `sequence` of a payer. Only with
-    /// `is_version_6` does a UUID in a text claim the UETR. Without `allows_literal`, an id that has the text of a
-    /// short form is omitted.
+    /// `is_version_6` does a UUID in a text claim the UETR. An id that has the text of a short form is omitted,
+    /// since that text means the longer id.
     pub fn from_claims(
         details: &PaymentDetails,
         sequence: Option<(AccountId, u64)>,
         is_version_6: bool,
-        allows_literal: bool,
     ) -> Self {
         let convert_text = |text: &str| fits_id_element(text).then(|| text.into());
         let format_id = |reference: &Reference| {
             let uetr = reference.parse_uetr().filter(|_| is_version_6);
             match uetr.filter(|_| !fits_id_element(reference.as_str())) {
                 Some(uetr) => (Some(uetr.to_string().replace('-', "").into()), Some(uetr)),
-                None => (format_reference(reference, allows_literal), None),
+                None => (format_reference(reference), None),
             }
         };
         let (transaction_id, long_uetr) =

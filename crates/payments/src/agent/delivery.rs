@@ -7,8 +7,8 @@
 use anyhow::{Context, Result, ensure};
 use vatrena_payload::{MAX_EXPANSION_FACTOR, exceeds_expansion_limit};
 use vatrena_payment_file::{
-    Decimal, Document, FollowUpSummary, IdReading, MessageHeader, MessageType, PaymentSummary,
-    PaymentTexts, ReasonCode, Refusal, TransferIds, format_status_report,
+    Decimal, Document, FollowUpSummary, MessageHeader, MessageType, PaymentSummary, PaymentTexts,
+    ReasonCode, Refusal, TransferIds, format_status_report,
 };
 use vatrena_types::{
     AccountId, CurrencyCode, Day, Digest, Genesis, Height, IdField, Operation, Outcome,
@@ -92,10 +92,7 @@ impl Payment {
         if !is_delivered {
             return Ok(());
         }
-        // The hub that wrote a document cannot change its ids. An answer is matched only by the expanded id.
-        let allows_literal =
-            !self.document.is_empty() && !matches!(self.kind, PaymentKind::Instant { .. });
-        let ids = TransferIds::from_claims(&self.details, None, true, allows_literal);
+        let ids = TransferIds::from_claims(&self.details, None, true);
         // A document is forwarded with the ids that it has.
         let has_other_text = !self.document.is_empty()
             && [
@@ -105,7 +102,12 @@ impl Payment {
             .into_iter()
             .any(|(claim, text)| claim.is_some() && text.is_none());
         (ids.has_lookup_id() && !has_other_text).then_some(()).ok_or_else(|| {
-            ReasonCode::InvalidFormat.with_message(
+            // Release 0.7.0 has paid a pacs.008 whose id is a short form, so such a message is looked up.
+            let code = match self.document.is_empty() {
+                true => ReasonCode::InvalidFormat,
+                false => ReasonCode::IllegibleId,
+            };
+            code.with_message(
                 "the payee is a settlement account, and its bank could not quote the payment's id in ISO 20022: \
                  expected a UUID, or at most 35 characters that are neither NOTPROVIDED nor a reserved short form",
             )
@@ -185,7 +187,7 @@ impl Agent<'_> {
         ensure!(
             !transaction.is_instant_payment()
                 || transaction.get_details().is_some_and(|details| {
-                    TransferIds::from_claims(details, None, transaction.is_version_6(), false)
+                    TransferIds::from_claims(details, None, transaction.is_version_6())
                         .has_lookup_id()
                 }),
             "no answer could name the payment in ISO 20022"
@@ -322,18 +324,19 @@ impl Agent<'_> {
             "LclInstrm contradicts the ledger's operation"
         );
         let ids = &stated.ids;
-        let instruction_id = header.instruction_id.clone().map(PaymentId::Reference);
-        let compare_ids = |reading| -> Result<bool> {
-            Ok(
-                ids.parse_id(IdField::Uetr, reading)? == header.uetr.map(PaymentId::Uetr)
-                    && ids.parse_id(IdField::Reference, reading)?
-                        == header.reference.clone().map(PaymentId::Reference)
-                    && (instruction_id.is_none()
-                        || ids.parse_id(IdField::InstructionId, reading)? == instruction_id),
-            )
+        let has_claim = |field, claim: Option<PaymentId>| -> Result<bool> {
+            // An earlier release has sent ordinary payments whose own id has the text of a short form.
+            let has_text = matches!(&claim, Some(PaymentId::Reference(claim))
+                if !stated.is_instant && ids.get_text(field) == Some(claim.as_str()));
+            Ok(has_text || ids.parse_id(field)? == claim && ids.parse_sequence()?.is_none())
         };
-        let has_same_ids = !stated.is_instant && compare_ids(IdReading::Literal)?
-            || compare_ids(IdReading::Expanded)? && ids.parse_sequence()?.is_none();
+        let instruction_id = header.instruction_id.clone().map(PaymentId::Reference);
+        let has_same_ids = ids.parse_id(IdField::Uetr)? == header.uetr.map(PaymentId::Uetr)
+            && has_claim(
+                IdField::Reference,
+                header.reference.clone().map(PaymentId::Reference),
+            )?
+            && (instruction_id.is_none() || has_claim(IdField::InstructionId, instruction_id)?);
         ensure!(
             has_same_ids && transaction.has_ids(),
             "the ids are not the ledger's"

@@ -8,7 +8,7 @@ use vatrena_payment_file::{
 };
 use vatrena_types::{
     AccountId, BusinessDateError, Claim, MemberStatus, Original, Outcome, PaymentDetails,
-    PaymentId, SettlementReceipt,
+    PaymentId, RoutingId, SettlementReceipt, Transaction,
 };
 
 use super::{Agent, Finding, Inquiry, Side};
@@ -43,7 +43,6 @@ impl Agent<'_> {
     /// that its rejection is final. If `original` is uncertain, the row is not sendable, and its id stays unused.
     pub fn plan_follow_up(
         self,
-        message_type: MessageType,
         (inquiry, fields): (&Inquiry, &FollowUpFields),
         original: Finding<SettlementReceipt>,
         void_signer: AccountId,
@@ -52,7 +51,7 @@ impl Agent<'_> {
         let is_denied = matches!(original, Finding::Foreign);
         let signer =
             Some(void_signer).filter(|_| !is_denied && original.find_uncertainty().is_none());
-        let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
+        let mut row = self.plan_with_original((inquiry, fields), original, signer);
         row.refusals.extend(fields.deferral.clone());
         // The ledger blocks a return to such a bank, but would record a recall that no gateway delivers.
         if let Some(member) = (row.payment.transfer)
@@ -68,8 +67,8 @@ impl Agent<'_> {
     }
 
     /// Returns the claim of the follow-up with `fields` itself.
-    pub fn get_own_claim(self, message_type: MessageType, fields: &FollowUpFields) -> Claim {
-        let namespace = get_kind(message_type, fields).get_namespace();
+    pub(super) fn get_own_claim(self, inquiry: &Inquiry, fields: &FollowUpFields) -> Claim {
+        let namespace = get_kind(inquiry.message_type, fields).get_namespace();
         Claim::from_id(
             namespace,
             self.member,
@@ -83,19 +82,18 @@ impl Agent<'_> {
     /// moved, a resending finds no original or another one. So it must be compared under the original that `holder` carries.
     pub fn recognize_resending(
         self,
-        message_type: MessageType,
         (inquiry, fields): (&Inquiry, &FollowUpFields),
         holder: &SettlementReceipt,
     ) -> Option<PlannedRow> {
         let original = match holder.transaction.get_original() {
             _ if holder.proof.outcome == Outcome::Voided => Finding::Absent,
-            Some(original) if inquiry.may_have_named(&original.transaction) => {
+            Some(original) if self.may_have_selected(inquiry, &original.transaction) => {
                 Finding::Found(original.clone().into())
             }
             _ => return None,
         };
         let signer = Some(holder.transaction.get_body().payer);
-        let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
+        let mut row = self.plan_with_original((inquiry, fields), original, signer);
         let context = StatusContext {
             horizon: self.get_horizon(),
             genesis: self.genesis,
@@ -111,14 +109,31 @@ impl Agent<'_> {
         (row.status.is_settled() || is_rejected).then_some(row)
     }
 
+    /// Returns whether an earlier sending of `inquiry` can have selected `payment`, by the directory of its time.
+    fn may_have_selected(self, inquiry: &Inquiry, payment: &Transaction) -> bool {
+        let (agents, member) = (
+            &inquiry.reference.agents,
+            self.find_side_member(payment, Side::Debtor),
+        );
+        let is_debtor_id = |id: &RoutingId| match Side::Debtor.get_signed_agent(payment) {
+            Some(signed_id) if signed_id == id => true,
+            _ => self.iter_all_owners(id).any(|owner| Some(owner) == member),
+        };
+        let has_same_sender = match inquiry.sender {
+            _ if inquiry.sequence.is_some() => true,
+            Some(sender) => member == Some(sender),
+            None => (agents.debtor.iter().chain(&agents.instructing)).any(is_debtor_id),
+        };
+        has_same_sender && inquiry.compare_ids(payment).any(|has_id| has_id)
+    }
+
     fn plan_with_original(
         self,
-        message_type: MessageType,
         (inquiry, fields): (&Inquiry, &FollowUpFields),
         original: Finding<Box<Original>>,
         void_signer: Option<AccountId>,
     ) -> PlannedRow {
-        let kind = get_kind(message_type, fields);
+        let kind = get_kind(inquiry.message_type, fields);
         let details = PaymentDetails {
             member: self.member,
             namespace: kind.get_namespace(),
@@ -147,7 +162,7 @@ impl Agent<'_> {
                 // A resending can add an id to a payment. The other bank knows only those of the holder.
                 if !inquiry.is_about(&receipt.transaction) {
                     let ids = TransferIds::from_transaction(&receipt.transaction);
-                    let document = Document::parse(message_type, &fields.document);
+                    let document = Document::parse(inquiry.message_type, &fields.document);
                     match document.and_then(|document| document.replace_original_ids(&ids)) {
                         Ok(text) => payment.document = text.into(),
                         Err(error) => row

@@ -2,17 +2,18 @@
 //! messages an entry of its feed yields.
 
 mod delivery;
+mod exchange;
 mod follow_up;
 mod inquiry;
+mod key;
 mod quotation;
 mod reuse;
-mod routes;
 mod selection;
 
 use anyhow::Result;
 use foldhash::HashMap;
 use vatrena_payment_file::{
-    MessageType, PaymentFile, PaymentSummary, Problems, ReasonCode, TransferIds,
+    MessageType, PaymentFile, PaymentSummary, Problems, ReasonCode, Reference, TransferIds,
 };
 use vatrena_types::{
     AccountId, CurrencyCode, Day, Directory, FormerRoutingIds, Genesis, RoutingId, Transaction,
@@ -20,6 +21,7 @@ use vatrena_types::{
 };
 
 pub use delivery::{Delivery, OutgoingMessage};
+pub use exchange::{Network, PlannedAnswer, Report};
 pub use inquiry::Inquiry;
 pub use quotation::Mismatch;
 pub use selection::{Finding, StoredPayment};
@@ -46,6 +48,26 @@ impl Side {
 
     fn get_name(self) -> &'static str {
         self.select_value("debtor", "creditor")
+    }
+
+    fn get_opposite(self) -> Self {
+        self.select_value(Self::Creditor, Self::Debtor)
+    }
+
+    fn get_quotation_path(self) -> &'static str {
+        self.select_value("OrgnlTxRef/DbtrAgt", "OrgnlTxRef/CdtrAgt")
+    }
+
+    fn get_quoted_ids(self, reference: &Reference) -> &[RoutingId] {
+        self.select_value(&reference.agents.debtor, &reference.agents.creditor)
+    }
+
+    fn has_member_name(self, reference: &Reference) -> bool {
+        self == Self::Debtor && reference.debtor_member.is_some()
+    }
+
+    fn is_quoted(self, reference: &Reference) -> bool {
+        self.has_member_name(reference) || !self.get_quoted_ids(reference).is_empty()
     }
 
     /// Returns what precedes `IBAN` or `Othr/Id` in a pacs.008 transaction.

@@ -1,7 +1,7 @@
 //! Whether the fields that a message quotes agree with the transaction that has its ids.
 //!
-//! A bank may have sent a second payment with the same id, and another bank may have used it too. So each
-//! quoted field must be confirmed. One that the transaction lacks, or that is unreadable, selects nothing.
+//! A bank may have sent a second payment with the same id. So each quoted field must be confirmed.
+//! One that the transaction lacks, or that is unreadable, selects nothing.
 
 use std::cell::LazyCell;
 use std::fmt::Display;
@@ -12,8 +12,8 @@ use vatrena_payment_file::{
 };
 use vatrena_types::{Day, IdField, IdNamespace, PaymentId, RoutingId, Transaction, ValidatorIndex};
 
-use super::inquiry::{is_sent_by_debtor, quotes_original_uetr};
-use super::reuse::Reuse;
+use super::inquiry::quotes_original_uetr;
+use super::key::get_sending_side;
 use super::{Agent, Inquiry, Side};
 use crate::payment::{find_stated_date, get_attribute};
 use crate::{PaymentKind, Transfer};
@@ -77,9 +77,10 @@ impl Agent<'_> {
         let field = compare_id_field(inquiry, transaction);
         // A `Void` keeps only the ids and the date, and rejects every payment that has them.
         if Transfer::from_transaction(payment).is_none() {
-            return merge_results(dates.chain([field, self.check_void_owner(inquiry)]));
+            return merge_results(dates.chain([field, check_void_uetr(inquiry)]));
         }
         merge_results(dates.chain([
+            self.check_sequence_payer(inquiry, payment),
             self.compare_agent(inquiry, payment, Side::Debtor),
             self.compare_agent(inquiry, payment, Side::Creditor),
             field,
@@ -87,33 +88,6 @@ impl Agent<'_> {
             self.compare_details(&reference.ids, &reference.accounts, payment),
             self.compare_amounts(inquiry, transaction),
         ]))
-    }
-
-    /// Returns the kind of a second payment that `inquiry` would not tell from `transaction`, or `None` if it quotes
-    /// each field that is compared.
-    pub(super) fn find_undetected_reuse(
-        self,
-        inquiry: &Inquiry,
-        transaction: &Transaction,
-    ) -> Option<Reuse> {
-        let (reference, payment) = (&inquiry.reference, get_payment(transaction));
-        let quotes_account = |side: Side| {
-            let mut paths = reference.accounts.iter().map(|(path, _)| path);
-            self.find_customer_account(payment, side).is_none()
-                || paths.any(|path| path.starts_with(side.get_account_path()))
-        };
-        let has_end_to_end_id =
-            (payment.get_details()).is_some_and(|details| !details.end_to_end_id.is_empty());
-        if reference.dates.is_empty() && transaction.get_business_date().is_some()
-            || reference.ids.get_end_to_end_id().is_none()
-                && (has_end_to_end_id || payment.has_unreadable_payload())
-        {
-            return Some(Reuse::Id);
-        }
-        let is_complete = !reference.amounts.is_empty()
-            && !reference.agents.creditor.is_empty()
-            && Side::BOTH.into_iter().all(quotes_account);
-        (!is_complete).then_some(Reuse::IdAndQuotation)
     }
 
     fn compare_amounts(self, inquiry: &Inquiry, transaction: &Transaction) -> Result<(), Mismatch> {
@@ -161,7 +135,7 @@ impl Agent<'_> {
     }
 
     /// Returns whether `transaction`, whose receipt has `timestamp_ms`, was signed or delivered with the `stated` date.
-    pub(super) fn has_date(
+    fn has_date(
         self,
         inquiry: &Inquiry,
         stated: Day,
@@ -195,27 +169,31 @@ impl Agent<'_> {
         }
     }
 
-    /// Fails if `inquiry` may be about another bank's transaction. This bank's `Void` has no agents to rule that out.
-    fn check_void_owner(self, inquiry: &Inquiry) -> Result<(), Mismatch> {
-        let (reference, routes) = (&inquiry.reference, inquiry.routes);
-        // The UETR may be that of a payment whose follow-up another bank has sent.
-        let has_unconfirmed_uetr = !routes.is_quoted
-            && quotes_original_uetr(reference, inquiry.namespace)
-            && reference.ids.uetr.is_some();
-        let is_own = inquiry.message_type == MessageType::Recall
-            || inquiry.owners[0] == self.member
-                && !routes.has_other_sender(self.member)
-                && !has_unconfirmed_uetr;
-        is_own.then_some(()).ok_or_else(|| {
+    /// Fails if `inquiry` has found `payment` by a sequence whose payer is not the sender's. A bank that pays a credit
+    /// onward may know its own payment by the id of that credit.
+    fn check_sequence_payer(
+        self,
+        inquiry: &Inquiry,
+        payment: &Transaction,
+    ) -> Result<(), Mismatch> {
+        let Some(sender) = inquiry.sender.filter(|_| inquiry.sequence.is_some()) else {
+            return Ok(());
+        };
+        // A customer's payment without details does not show its bank. Only an incoming one is a candidate.
+        let is_senders = self.find_side_member(payment, Side::Debtor).map_or(
+            sender != self.member || inquiry.message_type != MessageType::StatusRequest,
+            |member| member == sender,
+        );
+        is_senders.then_some(()).ok_or_else(|| {
             Mismatch::create_unproven(
-                "these ids are those of a rejected transaction of this bank, and the message may mean another \
-                 bank's; quote the sender's agent in OrgnlTxRef",
+                "the payer in this id is not shown to be an account of the sender; quote DbtrAgt and CdtrAgt in \
+                 OrgnlTxRef as they were delivered",
             )
         })
     }
 
-    /// Compares the ids that `inquiry` has for one side with `payment`. The directory may have changed since, so it
-    /// confirms an id only for a payment that has signed none.
+    /// Compares the agents that `inquiry` states for one side with `payment`. The directory may have changed since, so
+    /// it confirms an id only for a payment that has signed none.
     fn compare_agent(
         self,
         inquiry: &Inquiry,
@@ -223,77 +201,49 @@ impl Agent<'_> {
         side: Side,
     ) -> Result<(), Mismatch> {
         let (reference, agents) = (&inquiry.reference, &inquiry.reference.agents);
-        let member = self.find_side_member(payment, side);
-        let signed_id = side.get_signed_agent(payment);
-        let (quoted_ids, mut relay_ids) = match side {
-            Side::Debtor => (&agents.debtor, Vec::from_iter(&agents.instructing)),
-            Side::Creditor => (&agents.creditor, Vec::from_iter(&agents.instructed)),
-        };
-        let is_debtor = self.find_side_member(payment, Side::Debtor) == Some(self.member);
-        if (side == Side::Creditor) == is_debtor {
-            let is_other = |id: &&RoutingId| self.find_agent(id) != Some(self.member);
-            relay_ids.extend(reference.counterparty.iter().filter(is_other));
-        }
-        // A relay that is no member is a clearing system. A payment without details shows no debtor agent to
-        // which a message could be addressed, and its id names its payer.
-        let is_addressable = side == Side::Creditor || member.is_some();
-        relay_ids.retain(|id| is_addressable && self.find_agent(id).is_some());
+        let (member, signed_id) = (
+            self.find_side_member(payment, side),
+            side.get_signed_agent(payment),
+        );
         let document_ids = LazyCell::new(|| list_document_agents(payment, side));
         let is_own_id = |id: &RoutingId| match signed_id {
-            Some(own) => own.covers_agent(id) || id.covers_agent(own) || document_ids.contains(id),
-            None => member.is_some() && self.find_agent(id) == member,
+            Some(own) => own.overlaps_id(id) || document_ids.contains(id),
+            None => self.iter_all_owners(id).any(|owner| Some(owner) == member),
         };
-        // Another bank's payment without a signed agent is delivered with the first id of that bank. Any other id
-        // may have come from the bank whose payment the message means.
-        let delivered_id = member
-            .filter(|_| side == Side::Debtor && !is_debtor && signed_id.is_none())
-            .filter(|_| inquiry.sequence.is_none() && reference.debtor_member.is_none())
-            .and_then(|member| self.find_routing_id(member));
-        let is_delivered_id = (delivered_id.as_ref()).is_none_or(|own| {
-            let mut ids = quoted_ids.iter().chain(relay_ids.iter().copied());
-            quoted_ids.is_empty() && relay_ids.is_empty()
-                || ids.any(|id| own.covers_agent(id) || id.covers_agent(own))
+        let find_owner = |id| self.find_only_owner(id, reference);
+        // The receiver of a status request is the other bank, unless it is this bank's gateway.
+        let is_debtor = self.find_side_member(payment, Side::Debtor) == Some(self.member);
+        let counterparty_ids = reference.counterparty.iter().filter(|id| {
+            (side == Side::Creditor) == is_debtor && find_owner(id) != Some(self.member)
         });
-        let is_other_member = |id: &RoutingId| {
-            self.find_agent(id)
-                .is_some_and(|owner| Some(owner) != member)
-                && !is_own_id(id)
-        };
-        let is_owner = (side == Side::Debtor) == is_sent_by_debtor(inquiry.namespace);
-        let required_ids = match quoted_ids.is_empty() {
-            false => Vec::from_iter(quoted_ids),
-            true if side == Side::Debtor && reference.debtor_member.is_some() => Vec::new(),
-            true if is_owner && member != Some(self.member) => relay_ids.clone(),
-            true => Vec::new(),
-        };
-        let has_other_name = side == Side::Debtor
-            && (reference.debtor_member)
-                .is_some_and(|name| self.genesis.find_member(&name) != member);
-        // A hub may address a bank by an id that has since moved.
-        relay_ids.retain(|id| self.iter_all_owners(id).all(|owner| Some(owner) != member));
-        let names_other = has_other_name || quoted_ids.iter().chain(relay_ids).any(is_other_member);
-        if !names_other
-            && is_delivered_id
-            && (required_ids.is_empty() || required_ids.iter().copied().any(is_own_id))
-        {
+        // A relay that is no member is a clearing system. A payment without details may show no member to compare.
+        let relay_ids = (side
+            .select_value(&agents.instructing, &agents.instructed)
+            .iter())
+        .chain(counterparty_ids)
+        .filter(|_| side == Side::Creditor || member.is_some());
+        let quoted_ids = side.get_quoted_ids(reference);
+        let has_other_name = (reference.debtor_member.filter(|_| side == Side::Debtor))
+            .is_some_and(|name| self.genesis.find_member(&name) != member);
+        let names_other = has_other_name
+            || quoted_ids.iter().chain(relay_ids).any(|id| {
+                find_owner(id).is_some_and(|owner| Some(owner) != member) && !is_own_id(id)
+            });
+        if !names_other && (quoted_ids.is_empty() || quoted_ids.iter().any(is_own_id)) {
             return Ok(());
         }
         let role = side.get_name();
         match signed_id {
             Some(id)
-                if names_other || required_ids.iter().all(|id| self.find_agent(id).is_none()) =>
+                if names_other || quoted_ids.iter().all(|id| self.find_agent(id).is_none()) =>
             {
                 Err(Mismatch::create_proven(format_args!(
                     "another {role} agent, {id}"
                 )))
             }
-            None if delivered_id.is_some() => Err(Mismatch::create_unproven(
-                "the transaction with these ids states no debtor agent; quote the present first routing id of the \
-                 bank that has sent the payment in question as OrgnlTxRef/DbtrAgt",
-            )),
             _ => Err(Mismatch::create_unproven(format_args!(
-                "the transaction with these ids is not shown to have this {role} agent; quote the agent as the \
-                 payment had it in OrgnlTxRef and, if that id has moved, its former bank as InstdAgt or Assgne"
+                "the transaction with these ids is not shown to have this {role} agent; quote {} as the payment had it",
+                side.get_quotation_path()
             ))),
         }
     }
@@ -407,10 +357,23 @@ fn list_document_agents(payment: &Transaction, side: Side) -> Vec<RoutingId> {
     }
 }
 
+/// Fails if `inquiry` has found a `Void`, and only the UETR of a payment shows whose follow-up it means.
+fn check_void_uetr(inquiry: &Inquiry) -> Result<(), Mismatch> {
+    let (reference, side) = (&inquiry.reference, get_sending_side(inquiry.namespace));
+    let has_uetr =
+        quotes_original_uetr(reference, inquiry.namespace) && reference.ids.uetr.is_some();
+    match has_uetr && !side.is_quoted(reference) {
+        true => Err(Mismatch::create_unproven(format_args!(
+            "this id is that of a rejected message of this bank, which does not show the UETR; quote {}",
+            side.get_quotation_path()
+        ))),
+        false => Ok(()),
+    }
+}
+
 /// Fails if `inquiry` is about a follow-up of `payment`, and quotes a UETR that `payment` does not have.
 fn compare_original_uetr(inquiry: &Inquiry, payment: &Transaction) -> Result<(), Mismatch> {
-    let parse_uetr =
-        |ids: &TransferIds| ids.parse_id(IdField::Uetr, inquiry.reading).ok().flatten();
+    let parse_uetr = |ids: &TransferIds| ids.parse_id(IdField::Uetr).ok().flatten();
     let is_different = quotes_original_uetr(&inquiry.reference, inquiry.namespace)
         && parse_uetr(&inquiry.reference.ids)
             .is_some_and(|uetr| Some(uetr) != parse_uetr(&TransferIds::from_transaction(payment)));
@@ -431,14 +394,7 @@ fn compare_id_field(inquiry: &Inquiry, transaction: &Transaction) -> Result<(), 
     else {
         return Ok(());
     };
-    let parse_id = |field| {
-        inquiry
-            .reference
-            .ids
-            .parse_id(field, inquiry.reading)
-            .ok()
-            .flatten()
-    };
+    let parse_id = |field| inquiry.reference.ids.parse_id(field).ok().flatten();
     let (field, own_id) = match parse_id(IdField::Reference) {
         Some(_) => (IdField::Reference, &details.reference),
         None => (IdField::InstructionId, &details.instruction_id),

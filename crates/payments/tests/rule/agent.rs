@@ -432,7 +432,7 @@ fn a_resent_return_is_not_rejected_after_the_id_of_its_original_was_used_again()
         let original = Finding::Found(execute_payment(&payment, Outcome::Settled, true));
         let signer = parse_account("member-1.EUR");
         agent
-            .plan_follow_up(MessageType::Return, (&inquiry, fields), original, signer)
+            .plan_follow_up((&inquiry, fields), original, signer)
             .payment
     };
     let holder = execute_payment(&plan_return("2027-01-08"), Outcome::Settled, true);
@@ -445,8 +445,7 @@ fn a_resent_return_is_not_rejected_after_the_id_of_its_original_was_used_again()
         decision.unwrap().status,
         Status::Withheld(Withholding::SimilarPayment)
     );
-    let recognize_message =
-        |holder| agent.recognize_resending(MessageType::Return, (&inquiry, fields), holder);
+    let recognize_message = |holder| agent.recognize_resending((&inquiry, fields), holder);
     assert!(recognize_message(&holder).is_some_and(|row| row.status.is_settled()));
     let rejected = execute_payment(&plan_return("2027-01-08"), Outcome::InsufficientFunds, true);
     let status = recognize_message(&rejected).unwrap().get_iso_status();
@@ -467,7 +466,7 @@ fn earlier_messages_keep_their_content_and_status_after_a_bic_has_moved() {
         let signer = parse_account("member-1.EUR");
         banks
             .create_agent(1)
-            .plan_follow_up(MessageType::Return, (&inquiry, fields), original, signer)
+            .plan_follow_up((&inquiry, fields), original, signer)
             .payment
     };
     let holder = execute_payment(&plan_return(&banks, &payment), Outcome::Settled, true);
@@ -528,7 +527,6 @@ fn a_return_whose_proprietary_reason_an_earlier_release_took_for_a_code_stays_th
     };
     let original = execute_payment(&banks.create_payment(), Outcome::Settled, true);
     let row = banks.create_agent(1).plan_follow_up(
-        MessageType::Return,
         (&inquiry, fields),
         Finding::Found(original),
         parse_account("member-1.EUR"),

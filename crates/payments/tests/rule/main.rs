@@ -9,7 +9,6 @@ mod comparisons;
 mod files;
 mod instant;
 mod legacy;
-mod messages;
 mod network;
 mod row;
 mod search;

@@ -2,7 +2,7 @@
 
 use vatrena_payments::Finding;
 
-use super::banks::{Banks, get_account};
+use super::banks::{Banks, create_funded_banks};
 use super::xml::*;
 
 /// Settles `payment` under a window of one day, and sends `later_payments` on the next day, after a move of [`MOVED_BIC`].
@@ -11,16 +11,13 @@ fn send_on_two_days<const N: usize>(
     payment: &Fields,
     later_payments: [&Fields; N],
 ) -> ([String; N], Banks) {
-    let mut banks = Banks::with_ledger(Some(1));
-    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
-    let pass_midnight =
-        |banks: &mut Banks| banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+    let mut banks = create_funded_banks(Some(1));
     banks.move_bic(1);
     assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
-    pass_midnight(&mut banks);
+    banks.advance_days(1);
     banks.move_bic(2);
     let statuses = later_payments.map(|payment| banks.post_message(0, &payment.format_transfer()));
-    pass_midnight(&mut banks);
+    banks.advance_days(1);
     (statuses, banks)
 }
 
@@ -35,7 +32,8 @@ fn a_request_that_may_mean_a_settled_holder_is_not_rejected_as_its_duplicate() {
     assert_eq!(status, "RJCT AM05");
     for (quotation, expected) in [
         (Fields::create_quotation("T1"), "PDNG NARR"),
-        (second, "RJCT AM05"),
+        (payment, "PDNG TM01"),
+        (second, "PDNG TM01"),
     ] {
         let request = quotation.format_status_request("");
         assert_eq!(banks.post_message(0, &request), expected, "{quotation:?}");
@@ -43,22 +41,21 @@ fn a_request_that_may_mean_a_settled_holder_is_not_rejected_as_its_duplicate() {
 }
 
 #[test]
-fn a_request_is_compared_with_a_payment_whose_ids_a_cancellation_has_renewed() {
-    let mut banks = Banks::with_ledger(Some(1));
-    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+fn a_request_selects_no_payment_whose_ids_only_a_cancellation_keeps() {
+    let mut banks = create_funded_banks(Some(1));
     let fields = Fields::create_payment("T1");
     let payment = banks.plan_payment(0, &fields.format_transfer());
     assert_eq!(banks.post_message(0, &fields.format_transfer()), "ACSC");
-    banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+    banks.advance_days(1);
     banks.cancel_payment(&payment);
-    banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+    banks.advance_days(1);
     let other = Fields {
         amount: "7.00".into(),
         ..fields.clone()
     };
     let statuses = [fields, other]
         .map(|quotation| banks.post_message(0, &quotation.format_status_request("")));
-    assert_eq!(statuses, ["ACSC", "PDNG AM09"]);
+    assert_eq!(statuses, ["PDNG TM01"; 2]);
 }
 
 #[test]
@@ -70,7 +67,7 @@ fn a_resending_after_a_move_of_its_creditor_agent_does_not_reject_a_settled_paym
     let ([status], mut banks) = send_on_two_days(&payment, [&payment]);
     assert_eq!(status, "ACSC");
     let request = payment.format_status_request("");
-    assert_eq!(banks.post_message(0, &request), "PDNG NARR");
+    assert_eq!(banks.post_message(0, &request), "PDNG TM01");
 }
 
 #[test]
@@ -98,8 +95,7 @@ fn a_rejected_duplicate_stays_rejected_after_a_move_of_its_creditor_agent() {
 
 #[test]
 fn a_reused_id_stays_ambiguous_while_a_resending_renews_it() {
-    let mut banks = Banks::with_ledger(Some(1));
-    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+    let mut banks = create_funded_banks(Some(1));
     let payment = Fields::create_payment("T1");
     let duplicate = Fields {
         amount: "7.00".into(),
@@ -113,12 +109,12 @@ fn a_reused_id_stays_ambiguous_while_a_resending_renews_it() {
         (payment.format_transfer(), "ACSC", false),
         (duplicate.format_transfer(), "RJCT AM05", true),
         (payment.format_transfer(), "ACSC", true),
-        (quotation.format_status_request(""), "PDNG NARR", false),
-        (payment.format_status_request(""), "ACSC", false),
+        (quotation.format_status_request(""), "PDNG TM01", false),
+        (payment.format_status_request(""), "PDNG TM01", false),
     ] {
         assert_eq!(banks.post_message(0, &xml), expected, "{xml}");
         if ends_day {
-            banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+            banks.advance_days(1);
         }
     }
 }
@@ -140,7 +136,7 @@ fn the_date_of_a_duplicate_does_not_select_a_resending_of_its_holder() {
     };
     let (statuses, mut banks) = send_on_two_days(&payment, [&resending, &duplicate]);
     assert_eq!(statuses, ["ACSC", "RJCT AM05"]);
-    for (uetr, expected) in [("", "PDNG NARR"), (UETR, "ACSC")] {
+    for (uetr, expected) in [("", "PDNG TM01"), (UETR, "ACSC")] {
         let quotation = Fields {
             uetr: uetr.into(),
             end_to_end_id: duplicate.end_to_end_id.clone(),
@@ -153,9 +149,8 @@ fn the_date_of_a_duplicate_does_not_select_a_resending_of_its_holder() {
 }
 
 #[test]
-fn a_request_has_the_reason_of_an_invalid_payment_whose_ids_a_resending_has_renewed() {
-    let mut banks = Banks::with_ledger(Some(1));
-    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+fn a_request_selects_no_invalid_payment_whose_ids_only_a_resending_keeps() {
+    let mut banks = create_funded_banks(Some(1));
     let invalid = Fields {
         creditor_agent: "NONEDEFF".into(),
         ..Fields::create_payment("T1")
@@ -165,17 +160,18 @@ fn a_request_has_the_reason_of_an_invalid_payment_whose_ids_a_resending_has_rene
             banks.post_message(0, &invalid.format_transfer()),
             "RJCT CNOR"
         );
-        banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+        banks.advance_days(1);
     }
-    let request = Fields::create_quotation("T1").format_status_request("");
-    assert_eq!(banks.post_message(0, &request), "RJCT CNOR");
+    assert_eq!(
+        banks.post_message(0, &invalid.format_status_request("")),
+        "PDNG TM01"
+    );
 }
 
 #[test]
 fn a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic() {
     for uetr in ["", UETR] {
-        let mut banks = Banks::with_ledger(Some(1));
-        (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+        let mut banks = create_funded_banks(Some(1));
         let quotation = Fields {
             uetr: uetr.into(),
             debtor_agent: MOVED_BIC.into(),
@@ -191,7 +187,7 @@ fn a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic() {
                 ..Fields::create_payment("T1")
             };
             assert_eq!(banks.post_message(bank, &payment.format_transfer()), "ACSC");
-            banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+            banks.advance_days(1);
             Fields {
                 date: payment.date,
                 ..quotation.clone()
@@ -201,11 +197,12 @@ fn a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic() {
             (&quotation, "", false),
             (&quotation, MOVED_BIC, false),
             (&first, "", false),
-            (&second, "", true),
-            (&quotation, BICS[2], true),
+            (&second, "", false),
+            (&quotation, BICS[2], !uetr.is_empty()),
+            (&second, BICS[2], true),
         ] {
             let (mut banks, xml) = (banks.clone(), fields.format_return("R1", receiver));
-            let (_, inquiry) = banks.parse_inquiry(1, &xml).unwrap();
+            let inquiry = banks.parse_inquiry(1, &xml).unwrap();
             let is_found = matches!(banks.select_payment(1, &inquiry), Finding::Found(_));
             assert_eq!(is_found, is_selected, "{xml}");
             if fields.date.is_empty() && !is_selected {
@@ -213,17 +210,6 @@ fn a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic() {
             }
         }
     }
-}
-
-/// Returns banks with a window of one day, of which the first has [`MOVED_BIC`].
-fn create_funded_banks() -> Banks {
-    let mut banks = Banks::with_ledger(Some(1));
-    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
-    banks
-}
-
-fn advance_days(banks: &mut Banks, day_count: usize) {
-    (0..day_count).for_each(|_| banks.advance_time(banks.get_today().add_days(1).get_start_ms()));
 }
 
 /// Returns today's payment from [`MOVED_BIC`] with the ids of `quotation`.
@@ -236,10 +222,10 @@ fn create_quoted_payment(banks: &Banks, quotation: &Fields) -> Fields {
     }
 }
 
-/// The second bank accepts an instant payment of the first, and resends that pacs.002 after the id window, when
+/// The second bank answers an instant payment of the first, and resends that pacs.002 after the id window, when
 /// `later_bank` has [`MOVED_BIC`] and an open instant payment with the same id. Returns whether that has settled.
 fn is_later_payment_settled_by_resent_answer(later_bank: usize, quotes_date: bool) -> bool {
-    let mut banks = create_funded_banks();
+    let mut banks = create_funded_banks(Some(1));
     let quotation = Fields {
         debtor_agent: MOVED_BIC.into(),
         date: if quotes_date { TODAY } else { "" }.into(),
@@ -251,11 +237,12 @@ fn is_later_payment_settled_by_resent_answer(later_bank: usize, quotes_date: boo
         assert_eq!(banks.post_message(bank, &xml), "PDNG");
     };
     reserve_payment(&mut banks, 0);
-    assert_eq!(banks.post_answer(1, &answer, None), "ACSC");
-    advance_days(&mut banks, 2);
+    let expected = if quotes_date { "ACSC" } else { "PDNG NARR" };
+    assert_eq!(banks.post_message(1, &answer), expected);
+    banks.advance_days(2);
     banks.move_bic(later_bank);
     reserve_payment(&mut banks, later_bank);
-    banks.post_answer(1, &answer, None);
+    banks.post_message(1, &answer);
     banks.log.last().unwrap().is_resolution()
 }
 
@@ -266,9 +253,7 @@ fn a_resent_dated_answer_settles_no_later_payment() {
     }
 }
 
-/// A known issue: a pacs.002 without a date is assumed to be about a payment in the id window.
 #[test]
-#[should_panic(expected = "the answer has settled the new owner's payment")]
 fn a_resent_undated_answer_settles_no_payment_of_the_new_owner_of_a_bic() {
     assert!(
         !is_later_payment_settled_by_resent_answer(2, false),
@@ -276,9 +261,7 @@ fn a_resent_undated_answer_settles_no_payment_of_the_new_owner_of_a_bic() {
     );
 }
 
-/// A known issue, like the one above.
 #[test]
-#[should_panic(expected = "the answer has settled the later payment")]
 fn a_resent_undated_answer_settles_no_later_payment_of_the_same_bank() {
     assert!(
         !is_later_payment_settled_by_resent_answer(0, false),
@@ -289,7 +272,7 @@ fn a_resent_undated_answer_settles_no_later_payment_of_the_same_bank() {
 /// A UETR overrides the quoted date, so that date must not rule out a forgotten payment.
 #[test]
 fn a_return_with_a_uetr_and_the_date_of_neither_payment_does_not_pay_the_new_owner_of_a_bic() {
-    let mut banks = create_funded_banks();
+    let mut banks = create_funded_banks(Some(1));
     let mut quotation = Fields {
         uetr: UETR.into(),
         debtor_agent: MOVED_BIC.into(),
@@ -299,7 +282,7 @@ fn a_return_with_a_uetr_and_the_date_of_neither_payment_does_not_pay_the_new_own
         banks.move_bic(bank);
         let xml = create_quoted_payment(&banks, &quotation).format_transfer();
         assert_eq!(banks.post_message(bank, &xml), "ACSC");
-        advance_days(&mut banks, 1);
+        banks.advance_days(1);
     }
     quotation.date = banks.get_today().to_string();
     // The return needs a date of its own in the window.

@@ -219,9 +219,15 @@ impl Fields {
     }
 
     pub fn format_acceptance(&self) -> String {
+        self.format_answer("")
+    }
+
+    /// Returns an acceptance. `receiver` is the `InstdAgt`, or empty.
+    pub fn format_answer(&self, receiver: &str) -> String {
         let content = format!(
-            "<GrpHdr><MsgId>M</MsgId>{TIME}</GrpHdr><TxInfAndSts>{}<TxSts>ACCP</TxSts>{}</TxInfAndSts>",
+            "<GrpHdr><MsgId>M</MsgId>{TIME}</GrpHdr><TxInfAndSts>{}<TxSts>ACCP</TxSts>{}{}</TxInfAndSts>",
             self.format_ids("Orgnl"),
+            format_agent("InstdAgt", receiver),
             self.format_reference()
         );
         format_document("pacs.002.001.10", "FIToFIPmtStsRpt", &content)
@@ -269,4 +275,13 @@ pub fn add_supplement(xml: &str, content: &str) -> String {
         "</CdtTrfTxInf>",
         &(format_element("SplmtryData/Envlp", content) + "</CdtTrfTxInf>"),
     )
+}
+
+/// Replaces the BIC in `DbtrAgt` by the member name of `bank`.
+pub fn name_debtor(xml: &str, bank: usize) -> String {
+    let agent = format_element("DbtrAgt/FinInstnId/Nm", &format!("member-{bank}"));
+    match find_text(xml, "DbtrAgt/BICFI") {
+        "" => xml.to_owned(),
+        bic => xml.replace(&format_agent("DbtrAgt", bic), &agent),
+    }
 }

@@ -22,12 +22,17 @@ fn a_status_request_by_uetr_about_a_lost_payment_selects_no_incoming_one() {
     let request = quotation.format_status_request(BICS[0]);
     assert_eq!(banks.post_message(1, &request), "PDNG NARR");
 
-    let by_creditor = Fields {
-        creditor_agent: BICS[1].into(),
-        ..quotation
-    };
-    let incoming_request = by_creditor.format_status_request(BICS[0]);
-    assert_eq!(banks.post_message(1, &incoming_request), "ACSC");
+    for (debtor_agent, expected) in [("", "PDNG NARR"), (BICS[0], "ACSC")] {
+        let quotation = Fields {
+            debtor_agent: debtor_agent.into(),
+            creditor_agent: BICS[1].into(),
+            ..quotation.clone()
+        };
+        assert_eq!(
+            banks.post_message(1, &quotation.format_status_request(BICS[0])),
+            expected
+        );
+    }
 
     let reverse = Fields {
         debtor_agent: BICS[1].into(),
@@ -65,7 +70,7 @@ fn a_status_request_about_a_lost_onward_payment_selects_no_incoming_sequence() {
         let incoming_request = delivered.format_status_request("");
         assert_eq!(banks.post_message(1, &incoming_request), "ACSC", "{payer}");
         if payer == "member-0.EUR" {
-            let own_request = by_id.format_status_request(BICS[1]);
+            let own_request = by_id.format_status_request("");
             assert_eq!(banks.post_message(0, &own_request), "ACSC");
         }
     }
@@ -119,18 +124,18 @@ fn a_status_request_with_an_instructed_agent_selects_an_own_void() {
     };
     let rejection = "RJCT AM12";
     assert_eq!(banks.post_message(0, &invalid.format_transfer()), rejection);
-    let request_status = |banks: &mut Banks, creditor_agent: &str| {
+    let request_status = |banks: &mut Banks, debtor_agent: &str| {
         let quotation = Fields {
             transaction_id: "T1".into(),
-            creditor_agent: creditor_agent.into(),
+            debtor_agent: debtor_agent.into(),
             ..Fields::default()
         };
         banks.post_message(0, &quotation.format_status_request(BICS[1]))
     };
-    let creditor_agents = ["", BICS[1], BICS[0]];
+    let debtor_agents = ["", BICS[0], BICS[1]];
     assert_eq!(
-        creditor_agents.map(|agent| request_status(&mut banks, agent)),
-        [rejection, rejection, "PDNG NOOR"]
+        debtor_agents.map(|agent| request_status(&mut banks, agent)),
+        ["PDNG NARR", rejection, "PDNG NOOR"]
     );
 
     let incoming = Fields {
@@ -140,7 +145,7 @@ fn a_status_request_with_an_instructed_agent_selects_an_own_void() {
     };
     assert_eq!(banks.post_message(1, &incoming.format_transfer()), "ACSC");
     assert_eq!(
-        creditor_agents.map(|agent| request_status(&mut banks, agent)),
+        debtor_agents.map(|agent| request_status(&mut banks, agent)),
         ["PDNG NARR", rejection, "ACSC"]
     );
 }
@@ -194,33 +199,6 @@ fn a_status_request_about_a_follow_up_selects_no_own_void_by_an_unconfirmed_uetr
     }
 }
 
-#[test]
-fn a_status_request_selects_an_onward_payment_under_the_id_of_an_incoming_sequence() {
-    let mut banks = Banks::new();
-    banks.submit_payment(&Payment {
-        sequence: Some(17),
-        ..create_plain_payment("alice", "")
-    });
-    let delivered = Fields::from_transfer(&banks.read_last_message(1));
-    let onward = Fields {
-        end_to_end_id: "NOTPROVIDED".into(),
-        debtor_agent: BICS[1].into(),
-        creditor_agent: BICS[2].into(),
-        ..Fields::create_payment(&delivered.transaction_id)
-    };
-    assert_eq!(banks.post_message(1, &onward.format_transfer()), "ACSC");
-    assert_eq!(
-        banks.post_message(1, &onward.format_status_request("")),
-        "ACSC"
-    );
-    let by_id = Fields {
-        transaction_id: delivered.transaction_id,
-        ..Fields::default()
-    };
-    let status = banks.post_message(1, &by_id.format_status_request(BICS[2]));
-    assert_eq!(status, "ACSC", "the onward payment is not selected");
-}
-
 /// A known issue: the hub would send this very request about the first payment, and the log is the same.
 #[test]
 #[should_panic(expected = "a lost payment is settled")]
@@ -232,9 +210,7 @@ fn a_status_request_with_only_the_id_of_a_lost_payment_selects_no_earlier_one() 
     assert_ne!(status, "ACSC", "a lost payment is settled");
 }
 
-/// A known issue: the hub would send this very request about its own payment, and the log is the same.
 #[test]
-#[should_panic(expected = "an absent incoming payment is settled")]
 fn a_status_request_without_agents_about_an_absent_incoming_payment_selects_no_own_one() {
     let (mut banks, own) = (Banks::new(), Fields::create_payment("T1"));
     assert_eq!(banks.post_message(0, &own.format_transfer()), "ACSC");

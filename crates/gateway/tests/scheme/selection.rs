@@ -1,14 +1,10 @@
 //! A message selects only a payment that agrees with all that it quotes.
 
-use std::future::ready;
-use std::pin::pin;
-use std::task::{Context, Poll, Waker};
-
-use vatrena_payments::{Finding, PaymentKind};
+use vatrena_payments::PaymentKind;
 use vatrena_types::testing::TestNetwork;
-use vatrena_types::{ChangeAction, Claim, Height, MemberStatus, ProtocolVersion, VersionedAction};
+use vatrena_types::{ChangeAction, Height, MemberStatus, ProtocolVersion, VersionedAction};
 
-use super::banks::{Banks, NOW_MS, create_plain_payment, get_account};
+use super::banks::{Banks, NOW_MS, create_funded_banks, create_plain_payment, get_account};
 use super::xml::*;
 
 /// Returns banks of which the first has paid `payment`.
@@ -51,10 +47,8 @@ fn a_moved_bic_selects_no_payment_of_its_new_owner() {
     ] {
         assert_eq!(banks.post_message(1, &xml), "PDNG NARR", "{xml}");
     }
-    assert_eq!(
-        banks.post_message(0, &payment.format_status_request("")),
-        "ACSC"
-    );
+    let request = name_debtor(&payment.format_status_request(""), 0);
+    assert_eq!(banks.post_message(0, &request), "ACSC");
     assert_eq!(
         banks.post_message(0, &payment.format_recall("C1", [BICS[0], BICS[1]])),
         "ACTC"
@@ -79,15 +73,9 @@ fn return_after_move(is_first_id: bool) {
     if is_first_id {
         banks.directory.members[2].routing_ids.reverse();
     }
-    let status = banks.post_message(1, &delivered.format_return("R1", ""));
-    assert!(
-        status != "ACSC" || banks.get_last_transfer().payee == get_account(0),
-        "the return pays the new owner"
-    );
-    // The manual's way names the former bank by a present id.
-    let xml = delivered.format_return("R1", BICS[0]);
+    let xml = delivered.format_return("R1", "");
     assert_eq!(banks.post_message(1, &xml), "PDNG NARR");
-    let xml = xml.replace(MOVED_BIC, BICS[0]);
+    let xml = delivered.format_return("R1", BICS[0]);
     assert_eq!(banks.post_message(1, &xml), "ACSC");
     assert_eq!(banks.get_last_transfer().payee, get_account(0));
 }
@@ -123,15 +111,16 @@ fn a_return_names_its_bank_if_both_owners_of_a_bic_have_used_its_id() {
             assert_eq!(banks.post_message(1, &xml), "PDNG NARR", "{xml}");
         }
     }
-    let named_return = (payment.format_return("R1", "")).replace(
-        &format_agent("DbtrAgt", MOVED_BIC),
-        "<DbtrAgt><FinInstnId><Nm>member-2</Nm></FinInstnId></DbtrAgt>",
+    let named_return = name_debtor(&payment.format_return("R1", ""), 2);
+    // A payment of the former owner may be forgotten, so no lookup shows that an id is unique.
+    assert_eq!(
+        banks.post_message(1, &unique.format_return("R1", "")),
+        "PDNG NARR"
     );
     for (xml, payee) in [
         (payment.format_return("R1", BICS[0]), 0),
         (payment.format_return("R1", BICS[2]), 2),
         (named_return, 2),
-        (unique.format_return("R1", ""), 2),
     ] {
         let mut banks = banks.clone();
         assert_eq!(banks.post_message(1, &xml), "ACSC", "{xml}");
@@ -173,8 +162,10 @@ fn a_status_request_with_a_moved_own_bic_selects_no_incoming_payment() {
                     "{status} for bank={bank}, has_arrived={has_arrived}, receiver={receiver}"
                 );
             }
-            for (fields, is_settled) in [(own, has_arrived), (incoming, true)] {
-                let xml = fields.format_status_request(BICS[other_bank]);
+            for (fields, debtor, is_settled) in
+                [(own, bank, has_arrived), (incoming, other_bank, true)]
+            {
+                let xml = name_debtor(&fields.format_status_request(BICS[other_bank]), debtor);
                 assert_eq!(
                     banks.post_message(bank, &xml) == "ACSC",
                     is_settled,
@@ -207,8 +198,9 @@ fn a_status_request_with_a_moved_own_bic_selects_no_incoming_return() {
         banks.post_message(0, &quotation.format_return_status_request(BICS[2]))
     };
     // The first bank has had this BIC, so it may mean a return of its own that has not arrived.
-    assert_eq!(request_status(&mut banks, ""), "PDNG NARR");
-    assert_eq!(request_status(&mut banks, BICS[0]), "ACSC");
+    for debtor_agent in ["", BICS[0]] {
+        assert_eq!(request_status(&mut banks, debtor_agent), "PDNG NARR");
+    }
 }
 
 #[test]
@@ -251,7 +243,7 @@ fn a_status_request_with_only_a_moved_debtor_agent_selects_no_incoming_return() 
     let payment = create_moved_payment(2);
     assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
     assert_eq!(
-        banks.post_message(2, &payment.format_return("R1", "")),
+        banks.post_message(2, &payment.format_return("R1", BICS[0])),
         "ACSC"
     );
     for (creditor_agent, expected_status) in [("", "PDNG NARR"), (BICS[2], "ACSC")] {
@@ -318,7 +310,8 @@ fn a_resent_follow_up_keeps_its_status_after_either_bic_has_left_the_directory()
         (1, payment.format_return("R1", ""), "ACSC"),
     ];
     for replaced_bank in [0, 1] {
-        let mut banks = settle_payment(&payment);
+        let mut banks = create_funded_banks(None);
+        assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
         for is_resending in [false, true] {
             if is_resending {
                 banks.directory.members[replaced_bank].routing_ids =
@@ -330,7 +323,7 @@ fn a_resent_follow_up_keeps_its_status_after_either_bic_has_left_the_directory()
         }
         assert_eq!(
             banks.post_message(1, &payment.format_return("R2", "")),
-            "400"
+            ["PDNG NARR", "RJCT ARDT"][replaced_bank]
         );
     }
 }
@@ -340,7 +333,8 @@ fn a_rejected_follow_up_stays_rejected_while_its_payment_is_denied() {
     let mut banks = Banks::new();
     let xml = Fields::create_payment("T1").format_return("R1", "");
     assert_eq!(banks.post_message(1, &xml), "RJCT NOOR");
-    banks.denials.replace(vec![true]);
+    // The lookup of its own id is the first.
+    banks.denials.replace(vec![true, false]);
     assert_eq!(banks.post_message(1, &xml), "RJCT NOOR");
 }
 
@@ -432,9 +426,11 @@ fn a_status_request_selects_only_a_payment_with_its_instructed_agent() {
     };
     for (quotation, receiver, expected) in [
         (&by_id, BICS[0], "PDNG NARR"),
-        (&by_creditor, BICS[0], "ACSC"),
+        (&by_creditor, BICS[0], "PDNG NARR"),
+        (&Fields::create_quotation("T1"), BICS[0], "ACSC"),
+        (&Fields::create_quotation("T1"), BICS[2], "PDNG NARR"),
         (&by_uetr, BICS[0], "PDNG NARR"),
-        (&by_id, BICS[2], "PDNG"),
+        (&by_id, BICS[2], "PDNG NARR"),
         (&by_id, "", "PDNG"),
     ] {
         assert_eq!(
@@ -562,15 +558,13 @@ fn a_reused_id_alone_selects_no_payment() {
         ] {
             assert_eq!(banks.post_message(0, &xml), "PDNG NARR", "{xml}");
         }
-        assert!(
-            banks
-                .post_message(0, &second.format_status_request(""))
-                .starts_with("PDNG")
-        );
-        assert_eq!(
-            banks.post_message(0, &first.format_status_request("")),
-            "ACSC"
-        );
+        for fields in [&first, &second] {
+            assert_eq!(
+                banks.post_message(0, &fields.format_status_request(""))[..4],
+                *"PDNG"
+            );
+        }
+        assert_eq!(banks.post_message(0, &first.format_transfer()), "ACSC");
         // The creditor's bank has received only the first payment.
         assert_eq!(
             banks.post_message(1, &Fields::create_quotation("T1").format_status_request("")),
@@ -580,22 +574,20 @@ fn a_reused_id_alone_selects_no_payment() {
 }
 
 #[test]
-fn a_date_and_an_end_to_end_id_select_a_payment_unless_a_second_one_has_both() {
-    let first = Fields::create_payment("T1");
-    let quotation = Fields {
-        end_to_end_id: "E1".into(),
-        date: TODAY.into(),
-        ..Fields::create_quotation("T1")
+fn only_its_own_uetr_selects_a_payment_whose_id_was_reused() {
+    let first = Fields {
+        uetr: UETR.into(),
+        ..Fields::create_payment("T1")
+    };
+    let by_id = Fields {
+        uetr: String::new(),
+        ..first.clone()
     };
     let mut banks = settle_payment(&first);
-    for (end_to_end_id, date, expected) in [
-        ("E2", TODAY, "ACSC"),
-        ("E1", "2027-01-14", "ACSC"),
-        ("E1", TODAY, "PDNG NARR"),
-    ] {
+    for (uetr, expected) in [("", "ACSC"), (UETR, "PDNG NARR")] {
         let second = Fields {
-            end_to_end_id: end_to_end_id.into(),
-            date: date.into(),
+            uetr: uetr.into(),
+            end_to_end_id: "E2".into(),
             amount: "7.00".into(),
             ..first.clone()
         };
@@ -603,10 +595,9 @@ fn a_date_and_an_end_to_end_id_select_a_payment_unless_a_second_one_has_both() {
             banks.post_message(0, &second.format_transfer()),
             "RJCT AM05"
         );
-        assert_eq!(
-            banks.post_message(0, &quotation.format_status_request("")),
-            expected
-        );
+        let statuses =
+            [&first, &by_id].map(|fields| banks.post_message(0, &fields.format_status_request("")));
+        assert_eq!(statuses, [expected, "PDNG NARR"]);
     }
 }
 
@@ -659,42 +650,7 @@ fn a_status_request_about_a_lost_payment_selects_no_incoming_one() {
     let [own, incoming] = [(0, BICS[1]), (1, BICS[0])].map(|(bank, receiver)| {
         banks.post_message(bank, &quotation.format_status_request(receiver))
     });
-    assert_eq!([own, incoming], ["ACSC", "PDNG NARR"]);
-}
-
-#[test]
-fn a_status_request_that_shows_its_direction_needs_no_lookup_at_the_other_bank() {
-    let payment = Fields {
-        uetr: UETR.into(),
-        ..Fields::create_payment("T1")
-    };
-    let banks = settle_payment(&payment);
-    let by_uetr = Fields {
-        uetr: UETR.into(),
-        ..Fields::default()
-    };
-    let by_creditor = Fields {
-        debtor_agent: String::new(),
-        ..payment
-    };
-    for quotation in [by_uetr, by_creditor] {
-        let (_, inquiry) =
-            (banks.parse_inquiry(0, &quotation.format_status_request(BICS[1]))).unwrap();
-        let look_up_claim = |claim| match claim {
-            Claim::Payment { member, .. } if member.0 != 0 => ready(Err(claim)),
-            _ => ready(Ok(banks.look_up_claim(&claim))),
-        };
-        let selection = pin!(
-            banks
-                .create_agent(0)
-                .select_payment(&inquiry, look_up_claim)
-        );
-        let result = selection.poll(&mut Context::from_waker(Waker::noop()));
-        assert!(
-            matches!(result, Poll::Ready(Ok(Finding::Found(_)))),
-            "{result:?}"
-        );
-    }
+    assert_eq!([own, incoming], ["PDNG NARR"; 2]);
 }
 
 #[test]
@@ -730,17 +686,12 @@ fn check_own_void_after_moves(knows_first_owner: bool) {
             banks.post_message(1, &invalid.format_status_request("")),
             "RJCT CNOR"
         );
-        assert_eq!(
-            banks.post_message(1, &payment.format_status_request(BICS[0])),
-            "ACSC"
-        );
+        let named_request = name_debtor(&payment.format_status_request(BICS[0]), 0);
+        assert_eq!(banks.post_message(1, &named_request), "ACSC");
         (banks.directory.members[new_owner].routing_ids).pop();
         for former_ids in [banks.former_ids.clone(), Default::default()] {
             banks.former_ids = former_ids;
-            assert_eq!(
-                banks.post_message(1, &payment.format_status_request(BICS[0])),
-                "ACSC"
-            );
+            assert_eq!(banks.post_message(1, &named_request), "ACSC");
             if knows_first_owner {
                 break;
             }
@@ -891,13 +842,10 @@ fn an_instant_payment_whose_id_no_answer_can_quote_is_not_delivered() {
         (banks, payment.kind) = (Banks::new(), PaymentKind::Credit);
         banks.submit_payment(&payment);
         let xml = banks.read_last_message(1);
-        let expected = match reference {
-            "seq:1:alice" => {
-                "<InstrId>I1</InstrId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>seq:1:alice</TxId>"
-            }
-            _ => "<EndToEndId>NOTPROVIDED</EndToEndId>",
-        };
-        assert_eq!(find_text(&xml, "PmtId"), expected);
+        assert_eq!(
+            find_text(&xml, "PmtId"),
+            "<EndToEndId>NOTPROVIDED</EndToEndId>"
+        );
     }
 }
 
