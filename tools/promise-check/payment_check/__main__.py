@@ -59,6 +59,7 @@ def _build_parser() -> argparse.ArgumentParser:
     combined.add_argument("--link-mbit-s", type=int, required=True)
     combined.add_argument("--seed", type=int, default=1)
     combined.add_argument("--incident-count", type=int, default=12)
+    combined.add_argument("--old-program", type=_resolve_path, help="start with this release")
     for command in (campaign, upgrade, instant, gateway, resending, combined):
         command.add_argument("--program", type=_resolve_path, required=True, help="vatrena")
         command.add_argument("--dir", type=_resolve_path, help="where a failed run stays")
@@ -74,6 +75,7 @@ def _create_check(arguments: argparse.Namespace, directory: Path) -> _Campaign |
             arguments.link_mbit_s,
             arguments.seed,
             arguments.incident_count,
+            arguments.old_program,
         )
         return CombinedCampaign(combined, directory, arguments.base_port)
     campaign = CampaignScenario(

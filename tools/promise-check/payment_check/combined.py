@@ -47,12 +47,16 @@ class CombinedScenario:
     link_mbit_s: int
     seed: int
     incident_count: int
+    old_program: Path | None = None
+    """Runs the network until the upgrade."""
 
 
 class CombinedCampaign:
     def __init__(self, scenario: CombinedScenario, directory: Path, base_port: int) -> None:
         self._scenario, self._random = scenario, random.Random(scenario.seed)
-        self._network = NamespaceNetwork(directory, scenario.program, base_port)
+        self._network = NamespaceNetwork(
+            directory, scenario.old_program or scenario.program, base_port
+        )
         self._network.namespace_prefix = scenario.namespace_prefix
         self._network.link_mbit_s = scenario.link_mbit_s
         self._record, self._findings = CombinedRecord(), Findings()
@@ -69,7 +73,9 @@ class CombinedCampaign:
             stack.callback(network.stop_nodes)
             self._launch_network()
             generator = random.Random(self._scenario.seed)
-            self._run_incidents(Incidents(network, s3_server, generator, self._findings))
+            new_program = self._scenario.old_program and self._scenario.program
+            incidents = Incidents(network, s3_server, generator, self._findings, new_program)
+            self._run_incidents(incidents)
             self._collect_final_state()
         findings = self._findings
         for part in (self._record.check_promises(), self._instant.record.check_promises()):

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from promise_check.history import Findings
 
-from .namespace_network import JOINING_MEMBER, NamespaceNetwork, wait_until
+from .namespace_network import JOINING_MEMBER, NamespaceNetwork, wait_for_ready_version, wait_until
 from .network import FOLLOWER, LYING_MEMBER, MEMBERS
 
 _BEHAVIORS = (
@@ -22,7 +22,6 @@ _BEHAVIORS = (
     *("bad_sync", "bad_sync", "stale_read", "stale_read", "junk_headers", "delay_finality"),
 )
 _AVAILABILITY_TTL_S = 11
-_TEST_PROTOCOL_VERSION = 65535
 _MAX_ELECTION_COUNT = 12
 
 
@@ -33,7 +32,10 @@ class Incidents:
         s3_server: subprocess.Popen[bytes],
         generator: random.Random,
         findings: Findings,
+        new_program: Path | None,
     ) -> None:
+        """Without `new_program`, the upgrade is a rehearsal with `test_protocol`."""
+        self._new_program = new_program
         self._network, self._s3_server = network, s3_server
         self._random, self._counts = generator, findings.counts
         self._decision_name: str | None = None
@@ -198,26 +200,24 @@ class Incidents:
         network.make_change(f"--resume={member}")
 
     def upgrade_under_lying_leader(self) -> None:
-        """Rehearse docs/upgrades.md. The Byzantine validator leads when each restart begins."""
+        """Follow docs/upgrades.md. The Byzantine validator leads when each restart begins."""
         network = self._network
         for node in self._random.sample(network.nodes, len(network.nodes)):
             network.set_behavior(None)
             self._elect_lying_member()
             self._start_lying()
             time.sleep(self._random.uniform(0, 0.5))
-            network.set_option(f"{node}/node.toml", "test_protocol", True)
+            if self._new_program:
+                network.node_programs[node] = self._new_program
+            else:
+                network.set_option(f"{node}/node.toml", "test_protocol", True)
             self._restart_gracefully(node)
+        network.program = self._new_program or network.program
         network.set_behavior(None)
-        count = len(self._list_validators())
-        wait_until(
-            "every validator is ready for the test version",
-            lambda: (
-                f"{count} of {count} validators" in network.run_command("change", "list").stdout
-            ),
-        )
+        version = wait_for_ready_version(network, len(self._list_validators()))
         self._elect_lying_member()
         self._start_lying()
-        network.make_change(f"--protocol-version={_TEST_PROTOCOL_VERSION}")
+        network.make_change(f"--protocol-version={version}")
 
     def _elect_lying_member(self) -> None:
         for _ in range(_MAX_ELECTION_COUNT):

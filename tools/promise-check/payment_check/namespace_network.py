@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -33,6 +34,19 @@ def wait_until(description: str, predicate: Callable[[], object]) -> None:
         time.sleep(0.3)
 
 
+def wait_for_ready_version(network: Network, validator_count: int) -> str:
+    """Return the later protocol version for which every validator is ready."""
+    pattern = rf"({validator_count}) of \1 validators are ready for protocol version (\d+)"
+    matches: list[tuple[str, str]] = []
+
+    def read_readiness() -> bool:
+        matches.extend(re.findall(pattern, network.run_command("change", "list").stdout))
+        return bool(matches)
+
+    wait_until("every validator is ready for a later protocol version", read_readiness)
+    return matches[0][1]
+
+
 @dataclass
 class NamespaceNetwork(Network):
     namespace_prefix: str = ""
@@ -60,7 +74,12 @@ class NamespaceNetwork(Network):
         workload = scenario.format_workload(rate=1).partition("[network]")[0]
         (directory / "workload.toml").write_text(workload)
         (directory / "hosts.txt").write_text("127.0.0.1 both\n")
-        command = [self._get_benchmark(), "generate", "workload.toml", "--hosts=hosts.txt"]
+        command = [
+            _locate_benchmark(self.program),
+            "generate",
+            "workload.toml",
+            "--hosts=hosts.txt",
+        ]
         subprocess.run([*command, "--dir=."], cwd=directory, check=True, stdout=subprocess.DEVNULL)
         node_directory = directory / f"validator-{_LYING_INDEX}"
         shutil.move(node_directory / "node.key", self.directory / LYING_MEMBER / "node-2.key")
@@ -70,10 +89,11 @@ class NamespaceNetwork(Network):
         return self.require_success("key", "show", f"{LYING_MEMBER}/node-2.key").split()[-1]
 
     def start_node(self, node: str) -> None:
-        command = [str(self.program), "node", f"--dir={node}"]
+        program = self.node_programs.get(node, self.program)
+        command = [str(program), "node", f"--dir={node}"]
         if node == LYING_MEMBER:
             options = "--dir=adversary", f"--index={_LYING_INDEX}"
-            command = [self._get_benchmark(), "validator", *options]
+            command = [_locate_benchmark(program), "validator", *options]
         with (self.directory / f"{node}.log").open("ab") as log:
             self.processes[node] = subprocess.Popen(
                 ["ip", "netns", "exec", f"{self.namespace_prefix}-{_HOSTS.index(node)}", *command],
@@ -178,5 +198,6 @@ class NamespaceNetwork(Network):
     def _is_ready(self, node: str) -> bool:
         return bool(node == LYING_MEMBER and self.behavior) or super()._is_ready(node)
 
-    def _get_benchmark(self) -> str:
-        return str(self.program.with_name("vatrena-bench"))
+
+def _locate_benchmark(program: Path) -> str:
+    return str(program.with_name("vatrena-bench"))

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import signal
 import threading
 import time
@@ -16,7 +15,7 @@ from .campaign import CampaignScenario, inject_fault
 from .clearing import BANKS, ClearingCampaign
 from .clearing_oracle import ClearingRecord
 from .hub_traffic import HubTraffic
-from .namespace_network import wait_until
+from .namespace_network import wait_for_ready_version, wait_until
 from .network import FOLLOWER, MEMBERS
 
 _FILE_ROW_COUNT = 100
@@ -123,14 +122,8 @@ class UpgradeCampaign(ClearingCampaign):
 
     def _activate_protocol(self) -> None:
         """Activate the new release's version while the follower still runs the old release."""
-        network, count = self._network, len(MEMBERS)
-        pattern = rf"{count} of {count} validators are ready for protocol version (\d+)"
-
-        def list_ready_versions() -> list[str]:
-            return re.findall(pattern, network.run_command("change", "list").stdout)
-
-        wait_until("every validator is ready for a new protocol version", list_ready_versions)
-        version = list_ready_versions()[0]
+        network = self._network
+        version = wait_for_ready_version(network, len(MEMBERS))
         print(f"{time.strftime('%X')} activate protocol version {version}", flush=True)
         with contextlib.ExitStack() as stack:
             follower = network.processes.pop(FOLLOWER)

@@ -7,6 +7,7 @@ import shutil
 import sys
 import tempfile
 import time
+import tomllib
 import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -51,8 +52,9 @@ def _run_campaign(arguments: argparse.Namespace) -> bool:
         for seed in arguments.seeds
         for specification in arguments.scenarios
     ]
-    if arguments.bulk_loss_percent:
-        for scenario in scenarios:
+    for scenario in scenarios:
+        scenario.node_settings = tomllib.loads("\n".join(arguments.node_setting))
+        if arguments.bulk_loss_percent:
             scenario.add_bulk_loss(arguments.bulk_loss_percent)
     options = CampaignOptions(arguments.binaries, arguments.background_rate, arguments.rate)
     root = Path(tempfile.mkdtemp(prefix="promise-check-", dir=arguments.dir)).resolve()
@@ -77,7 +79,7 @@ def _run_campaign(arguments: argparse.Namespace) -> bool:
                 failed_count += 1
                 print(f"FAILED {root / scenario.name}\n{format_findings(findings)}", flush=True)
             else:
-                keys = ("faults", "lies", "views", "transactions", "settlement receipts")
+                keys = ("faults", "lies", "views", "voter sets", "transactions")
                 counts = ", ".join(f"{findings.counts[key]} {key}" for key in keys)
                 interval = f"blocks at most {findings.max_block_interval_ms} ms apart"
                 print(f"passed {scenario.name}: {counts}, {interval}", flush=True)
@@ -122,6 +124,9 @@ def _build_parser() -> argparse.ArgumentParser:
     campaign.add_argument("--background-rate", type=float, default=500, help="payments per second")
     campaign.add_argument(
         "--bulk-loss-percent", type=float, help="drop bulk and client packets; needs root"
+    )
+    campaign.add_argument(
+        "--node-setting", action="append", default=[], help="a line of every node.toml"
     )
     for command in (record, campaign):
         command.add_argument(

@@ -28,7 +28,6 @@ _OPERATOR_PORT_OFFSET = 3
 _HOST = "127.0.0.1"
 _START_DELAY_S = 5
 _STATUS_INTERVAL_S = 0.5
-_RECOVERY_TIMEOUT_S = 10
 _LINGER_S = 3
 
 
@@ -107,10 +106,8 @@ def run_scenario(
         damage = executor.submit(_apply_damages, scenario, directory, start_s)
         loss = executor.submit(_apply_losses, scenario, loopback, base_port, start_s)
         try:
-            rate = options.recorded_rate
-            record_clients(
-                RecorderOptions(directory, program, record_path, end_s, rate, _RECOVERY_TIMEOUT_S)
-            )
+            rate, timeout_s = options.recorded_rate, scenario.recovery_timeout_s
+            record_clients(RecorderOptions(directory, program, record_path, end_s, rate, timeout_s))
         except BaseException:
             host.kill()
             raise

@@ -131,6 +131,7 @@ def _check_timing(
     breach_count = sum(report.breach_count for report in reports)
     findings.counts["epochs"] = len(history.boundary_heights) + 1
     findings.counts["views"] = len({header.ref.view for header in headers})
+    findings.counts["voter sets"] = sum(header.voter_set > 0 for header in headers)
     findings.counts["reported breaches of delta"] = breach_count
     times_ms = (block.header.timestamp_ms for block in history.blocks if block.batches)
     intervals_ms = (end - start for start, end in itertools.pairwise(times_ms))

@@ -26,7 +26,8 @@ from .encoding import (
 from .genesis import Genesis
 from .transaction import Transaction
 
-_END_OF_EPOCH = 2
+_END_OF_EPOCH, _VOTER_SET = 2, 3
+_VOTER_SET_BYTES = 32
 
 
 @dataclass(frozen=True)
@@ -96,6 +97,8 @@ class BlockHeader:
     """Empty in a `BlockSummary`."""
     change_digest: bytes
     """Empty unless the block ends its epoch."""
+    voter_set: int
+    """A bitmap of the fast voters on the child, or 0 if the block names none."""
 
     @classmethod
     def read_from(cls, reader: Reader, *, is_summary: bool = False) -> Self:
@@ -103,13 +106,15 @@ class BlockHeader:
         view, round_number, height = (reader.read_integer() for _ in range(3))
         parent, timestamp_ms = reader.read_digest(), reader.read_integer()
         setting = reader.read_integer(1)
-        require_condition(setting <= _END_OF_EPOCH, f"unknown child setting {setting}")
+        require_condition(setting <= _VOTER_SET, f"unknown child setting {setting}")
         change_digest = b""
         if setting == _END_OF_EPOCH:
             boundary_height, change_digest = reader.read_integer(), reader.read_digest()
             require_condition(
                 boundary_height == height, f"block {height} is padding of {boundary_height}"
             )
+        bitmap = reader.read_bytes(_VOTER_SET_BYTES) if setting == _VOTER_SET else b""
+        voter_set = int.from_bytes(bitmap, "little")
         common_fields = reader.get_bytes_since(start)
         if is_summary:
             lanes, lanes_root = [], reader.read_digest()
@@ -118,7 +123,7 @@ class BlockHeader:
             lanes_root = compute_root([entry.encode_bytes() for entry in lanes])
         block_hash = hash_message("vatrena/1/block", common_fields + lanes_root)
         ref = BlockRef(view, round_number, height, block_hash)
-        return cls(ref, parent, timestamp_ms, lanes_root, lanes, change_digest)
+        return cls(ref, parent, timestamp_ms, lanes_root, lanes, change_digest, voter_set)
 
 
 @dataclass(frozen=True)
@@ -226,6 +231,13 @@ def _decode_block(data: bytes, genesis: Genesis) -> tuple[BlockHeader, bool]:
     def read_block(reader: Reader) -> tuple[BlockHeader, bool]:
         header = BlockHeader.read_from(reader)
         require_condition(len(header.lanes) == len(genesis.validators), "wrong number of lanes")
+        require_condition(
+            header.voter_set == 0
+            or header.voter_set.bit_length()
+            <= len(header.lanes)
+            < 2 * header.voter_set.bit_count(),
+            f"the voter set {header.voter_set:#b} is no quorum of the committee",
+        )
         is_certified = reader.read_bool()
         ref = read_commit_certificate(reader, genesis) if is_certified else header.ref
         require_condition(

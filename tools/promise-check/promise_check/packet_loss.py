@@ -1,4 +1,4 @@
-"""Drops TCP packets on the loopback device of a new network namespace. Needs root and nftables."""
+"""Drops packets on the loopback device of a new network namespace. Needs root and nftables."""
 
 import ctypes
 import json
@@ -40,7 +40,8 @@ class LossyLoopback:
 
     def replace_rules(self, rules: Sequence[LossRule]) -> None:
         commands = [
-            f"add rule inet loss input tcp {direction} {{ {', '.join(map(str, rule.ports))} }} "
+            "add rule inet loss input meta l4proto { tcp, udp } "
+            f"th {direction} {{ {', '.join(map(str, rule.ports))} }} "
             f"numgen random mod {100 * _PARTS_PER_PERCENT} "
             f"<= {round(rule.percent * _PARTS_PER_PERCENT) - 1} counter name dropped drop"
             for rule in rules

@@ -79,6 +79,8 @@ class Scenario:
     snapshot_intervals: tuple[int, ...] = (32, 128, 4096)
     payment_bytes: int = 300
     bulk_mbit_s: int | None = None
+    recovery_timeout_s: float = 10
+    node_settings: Table = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.name = f"{self.family}-n{self.validator_count}-seed{self.seed}"
@@ -104,6 +106,10 @@ class Scenario:
     def add_byzantine_fault(self, target: Target, at_s: float, behavior: str) -> None:
         self.add_fault("byzantine", target, at_s, self.duration_s, behavior=behavior)
 
+    def narrow_links(self) -> None:
+        """A validator that has missed the whole load then needs 15 s of its link to catch up."""
+        self.payment_bytes, self.bulk_mbit_s, self.recovery_timeout_s = 2000, 20, 40
+
     def add_bulk_loss(self, percent: float) -> None:
         """Drop bulk and client packets until the last fault, which makes no validator faulty."""
         offsets = BULK_PORT_OFFSET, API_PORT_OFFSET
@@ -123,6 +129,7 @@ class Scenario:
             # Small segments, caches and snapshot intervals make a short run reach the disk paths.
             ("[node]", {"segment_mib": 1, "batch_cache_mib": choose([1, 256]), "api_threads": 1}),
             ("", {"snapshot_interval_blocks": choose(self.snapshot_intervals)}),
+            ("", self.node_settings),
             ("[traffic]", {"payer_zipf": 1.0, "payee_zipf": 1.0, "ingress_zipf": 0.5}),
             ("[[traffic.payment_bytes]]", {"size": self.payment_bytes, "weight": 1}),
             ("[[phase]]", {"duration_s": self.duration_s, "rate": rate}),
@@ -215,7 +222,7 @@ def _schedule_bare_quorum(scenario: Scenario) -> None:
 
 def _schedule_full_windows(scenario: Scenario) -> None:
     """Keep f validators down on narrow links, while the quorum needs one that lags."""
-    scenario.payment_bytes, scenario.bulk_mbit_s = 2000, 20
+    scenario.narrow_links()
     uniform, choose, limit = scenario.random.uniform, scenario.random.choice, scenario.fault_limit
     down, running = scenario.validators[:limit], scenario.validators[limit:]
     # This validator has finished its start-up, but still lags, when the quorum begins to need it.
@@ -230,7 +237,7 @@ def _schedule_full_windows(scenario: Scenario) -> None:
 
 def _schedule_withholding(scenario: Scenario) -> None:
     """Let the leader and f - 1 others withhold votes or data on narrow links; stall the others."""
-    scenario.payment_bytes, scenario.bulk_mbit_s = 2000, 20
+    scenario.narrow_links()
     uniform, choose = scenario.random.uniform, scenario.random.choice
     behaviors = scenario.random.sample(_WITHHOLDING_BEHAVIORS, len(_WITHHOLDING_BEHAVIORS))
     step_s = (scenario.last_fault_s - 2) / len(behaviors)
