@@ -203,8 +203,13 @@ fn rerun_of_payments_to_the_customer_reports_them_as_settled_after_the_admission
 #[test]
 fn message_that_names_only_the_agent_pays_the_substitute() {
     let (cluster, substitute) = admit_after_payment("--sequence 5");
-    let directory = r#"member = [{ name = "member-0", routing_ids = ["BANKDEAA"] }, { name = "member-1" }, { name = "member-2" },
-        { name = "bank-x", routing_ids = ["BANKDEXX"] }]"#;
+    let directory = cluster
+        .run_command("member directory")
+        .assert_exit(0)
+        .stdout;
+    let (others, profile) = directory.split_once(r#"name = "bank-x""#).unwrap();
+    let profile = profile.replace("routing_ids = []", r#"routing_ids = ["BANKDEXX"]"#);
+    let directory = format!(r#"{others}name = "bank-x"{profile}"#);
     fs::write(cluster.get_path("directory.toml"), directory).unwrap();
     for index in 0..3 {
         let approve =
