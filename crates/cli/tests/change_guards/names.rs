@@ -231,7 +231,7 @@ fn message_that_names_only_the_agent_pays_the_substitute() {
     (cluster.run_command("pay --from alice --to bank-x.EUR --amount 1 --timeout 100"))
         .assert_exit(3)
         .assert_contains(&substitute);
-    let pay = "pay --from alice --to bank-x.EUR --amount 1 --creditor-agent BANKDEAA --timeout 100";
+    let pay = "pay --from alice --to bank-x.EUR --amount 1 --creditor-agent BANKAAAA --timeout 100";
     cluster.run_command(pay).assert_exit(0);
 }
 
