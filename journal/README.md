@@ -21,6 +21,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Detecting a slow leader](slow-leader.md), superseded by the next
 - [One rule for late leaders, and the lottery](leader-bounds.md), superseded by the next
 - [Fixed deadlines, and a successor that the blame names](fixed-deadlines.md)
+- [A deadline that flapping links cannot restart](sustained-deadline.md)
 - [Round 0 during the view change](early-start.md)
 - [Ordering with a bare quorum](bare-quorum.md)
 - [Voter sets](voter-sets.md)

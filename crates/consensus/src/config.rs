@@ -47,6 +47,9 @@ pub struct Config {
     /// then does not wait for the slowest of a bare quorum, but only one correct validator may hold a withheld batch.
     /// It is off until hosts have shown its gain; see `journal/voter-sets.md`. Must be equal on all. Default: false.
     pub has_minimal_availability: bool,
+    /// Whether the validator blames by A7, which replaces a censor while links flap. It is off until it has had an
+    /// independent review; see `journal/sustained-deadline.md`. Default: false.
+    pub has_sustained_deadline: bool,
     /// Reintroduces faults. Default: none.
     #[cfg(feature = "simulation")]
     pub removed_rules: &'static [RemovedRule],
@@ -95,6 +98,7 @@ impl Config {
             max_stall: MAX_STALL,
             has_voter_sets: false,
             has_minimal_availability: false,
+            has_sustained_deadline: false,
             #[cfg(feature = "simulation")]
             removed_rules: &[],
             #[cfg(feature = "simulation")]
@@ -124,6 +128,7 @@ pub(crate) struct Settings {
     pub quorum: usize,
     pub availability_quorum: usize,
     pub fast_quorum: usize,
+    pub has_sustained_deadline: bool,
     pub has_voter_sets: bool,
     pub window_rounds: u64,
     pub delta: Duration,
@@ -149,6 +154,7 @@ impl Settings {
             quorum: committee.get_quorum(),
             availability_quorum: config.get_availability_quorum(committee),
             fast_quorum: get_fast_quorum(committee),
+            has_sustained_deadline: config.has_sustained_deadline,
             has_voter_sets: config.has_voter_sets && committee.has_voter_sets(),
             window_rounds: parameters.window_rounds,
             delta: Duration::from_millis(parameters.delta_ms),

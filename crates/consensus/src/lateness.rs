@@ -4,19 +4,17 @@ use std::time::Duration;
 
 use crate::clock::Clock;
 
-/// A leader may be late for one part in this many of its term.
-const REPAYMENT_DIVISOR: u32 = 100;
-
-/// A leaky bucket over the time during which some duty of the leader is overdue.
+/// A leaky bucket over the time during which some duty of the leader is overdue. The leader may be late for one
+/// part in `REPAYMENT_DIVISOR` of its term.
 #[derive(Debug, Default)]
-pub(crate) struct LatenessBudget {
+pub(crate) struct LatenessBudget<const REPAYMENT_DIVISOR: u32 = 100> {
     punctual_at: Duration,
     late_since: Option<Duration>,
     /// When all earlier lateness will have been repaid.
     repaid_at: Duration,
 }
 
-impl LatenessBudget {
+impl<const REPAYMENT_DIVISOR: u32> LatenessBudget<REPAYMENT_DIVISOR> {
     /// Notes the leader's earliest open `deadline`. Returns when a budget of `capacity` is exhausted
     /// unless the leader meets it.
     pub fn record_deadline(
@@ -59,7 +57,7 @@ mod tests {
 
     /// Applies deadlines at the given times, with a capacity of 200 ms.
     fn list_exhaustion_times_ms<const N: usize>(steps_ms: [(u64, u64); N]) -> [u128; N] {
-        let mut budget = LatenessBudget::default();
+        let mut budget = <LatenessBudget>::default();
         steps_ms.map(|(now_ms, deadline_ms)| {
             let [deadline, capacity] = [deadline_ms, 200].map(Duration::from_millis);
             let clock = create_clock(now_ms);

@@ -91,6 +91,9 @@ pub struct NodeConfig {
     /// Sets [`vatrena_consensus::Config::has_minimal_availability`]. Must be equal on all validators.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub minimal_availability: bool,
+    /// Sets [`vatrena_consensus::Config::has_sustained_deadline`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub sustained_deadline: bool,
     /// Raises the network's `delta_ms` on this node, to restart a network whose links cannot meet it.
     pub min_delta_ms: Option<u64>,
     /// Raises the network's `max_clock_skew_ms` in the same way.
@@ -138,6 +141,7 @@ impl Default for NodeConfig {
             hop_ms: None,
             voter_sets: false,
             minimal_availability: false,
+            sustained_deadline: false,
             min_delta_ms: None,
             min_clock_skew_ms: None,
             test_protocol: false,

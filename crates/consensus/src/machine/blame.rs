@@ -12,6 +12,8 @@ const DELIVERY_BUDGET_DELTAS: u32 = 1;
 const COMMIT_BUDGET_DELTAS: u32 = 10;
 /// The same before the view's first commit.
 const FIRST_COMMIT_BUDGET_DELTAS: u32 = 5;
+/// For how many Δ the deliveries of complaints may be late, whatever the links to a quorum (A7).
+const SUSTAINED_BUDGET_DELTAS: u32 = 10;
 /// The deadlines of an epoch's first view start this many Δ later, since each validator enters the epoch when it
 /// has executed the boundary block.
 const EPOCH_ENTRY_DELTAS: u32 = 7;
@@ -74,6 +76,9 @@ impl Consensus {
         if self.has_leader_resigned() {
             return Some(BlameReason::Resignation);
         }
+        if let Some(reason) = self.find_sustained_censorship() {
+            return Some(reason);
+        }
         // Without a quorum no leader could do better, and this validator may be the one cut off.
         if !self.peers.has_live_quorum() {
             return None;
@@ -88,14 +93,61 @@ impl Consensus {
             return Some(BlameReason::StaleTimestamp);
         }
         // Without timely links, another leader would be late as well.
-        let activated_at = self
-            .view
-            .activated_at
-            .filter(|_| self.peers.has_timely_quorum())?;
-        let activated_at = activated_at
-            + EPOCH_ENTRY_DELTAS * self.settings.delta * u32::from(self.is_first_view());
+        let activated_at =
+            (self.get_deadline_origin()).filter(|_| self.peers.has_timely_quorum())?;
         self.find_late_delivery(activated_at)
             .or_else(|| self.find_late_commit(activated_at))
+    }
+
+    /// Returns the time from which the deadlines of an active view count at the earliest.
+    fn get_deadline_origin(&self) -> Option<Duration> {
+        let entry_delay =
+            EPOCH_ENTRY_DELTAS * self.settings.delta * u32::from(self.is_first_view());
+        Some(self.view.activated_at? + entry_delay)
+    }
+
+    /// A7. The other deadlines restart whenever the links to a quorum become timely again. If f validators answer
+    /// probes late, one flapping link does that everywhere, and a censor would stay for as long as it flaps.
+    fn find_sustained_censorship(&mut self) -> Option<BlameReason> {
+        let duty = self.find_sustained_duty();
+        let deadline = duty.map_or(self.clock.now + IDLE_BLOCK_INTERVAL, |(deadline, _)| {
+            deadline
+        });
+        let capacity = SUSTAINED_BUDGET_DELTAS * self.settings.delta;
+        let exhausted_at =
+            (self.view.sustained_lateness).record_deadline(deadline, capacity, &self.clock);
+        let (_, reason) = duty?;
+        self.clock.has_expired(exhausted_at).then_some(reason)
+    }
+
+    /// Returns `None` while the budget of A7 is paused. Without any timely link, this validator is the slow one, and
+    /// Byzantine validators cannot cause that.
+    fn find_sustained_duty(&mut self) -> Option<Duty> {
+        let is_paused = !self.settings.has_sustained_deadline
+            || self.leads_view()
+            || self.recovery.is_some()
+            || !self.peers.has_live_quorum()
+            || self.peers.get_timely().is_empty();
+        let activated_at = self.get_deadline_origin().filter(|_| !is_paused)?;
+        let find_duty = |consensus: &mut Self| {
+            let lane_heights = &consensus.view.delivery.lane_heights;
+            let (arrived_at, reason) =
+                (consensus.complaints).find_oldest_complaint(|lane| lane_heights[lane])?;
+            let start = arrived_at
+                .max(activated_at)
+                .max(consensus.find_window_opening());
+            let timeout = consensus.timeouts.get_complaint_timeout();
+            Some((
+                start + timeout + consensus.clock.get_stalled_time(start),
+                reason,
+            ))
+        };
+        let mut duty = find_duty(self)?;
+        if duty.0 <= self.clock.now {
+            self.advance_delivery();
+            duty = find_duty(self)?;
+        }
+        self.verify_duty(duty)
     }
 
     /// Returns whether the leader is not live, although it has had 3Δ since a quorum was. The barrier shows

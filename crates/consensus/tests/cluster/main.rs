@@ -11,5 +11,6 @@ mod known_issues;
 mod late_answers;
 mod recovery;
 mod steady_state;
+mod sustained_deadline;
 mod time_bounds;
 mod voter_sets;

@@ -152,6 +152,7 @@ impl Host {
             long_stall: LONG_STALL_DELTAS * scenario.get_delta(),
             max_stall: scenario.max_stall,
             has_voter_sets: scenario.has_voter_sets,
+            has_sustained_deadline: true,
             has_minimal_availability: scenario.has_minimal_availability,
             removed_rules: scenario.removed_rules,
             is_lottery_rigged: scenario.first_byzantine_view.is_some(),
