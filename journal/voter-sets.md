@@ -40,3 +40,12 @@ These policies were rejected on paper, before any was built.
 | Readmit a validator that echoes promptly | A withholder does that whenever it is no member. Only a growing exclusion bounds its gain |
 
 The threshold rounds down, so every second additional member is free. With 33 of 64 up, the set has 34 members and the threshold 33.
+
+## Availability at f+1 lost
+
+In an even committee, f+1 attestations already include a correct holder, and a bare quorum would not wait for its slowest member. Commit 9b5072d6 has that rule behind a switch. The model
+put its gain at 9 ms at p99 on calm hosts, and at 80 to 250 ms with two slow ones. It passed 2,500 seeds of the simulator without a safety failure, and keeps every promise as worded.
+
+A review found that it loses data in a case that 0.7.0 survives. Validators without a write-ahead log continue once f+1 peers with one have answered (C7), and that relies on q + (f+1) > n.
+With f+1 attesters, those two sets can be disjoint. Take four validators in two sites, where the owner and its neighbor attest, and the other site commits before the body has arrived. If the first
+site loses both disks, the committed batch is on none, and the network resumes without reporting a loss. A test in virtual time reproduced that. The rule was removed before it was measured on hosts.

@@ -43,10 +43,6 @@ pub struct Config {
     /// save the wait of Δ beside many faulty validators, and are off until they have had an independent review; see
     /// `journal/voter-sets.md`. Must be equal on all. Default: false.
     pub has_voter_sets: bool,
-    /// Whether f + 1 attestations are an availability certificate, if the protocol version allows that (A6). Ordering
-    /// then does not wait for the slowest of a bare quorum, but only one correct validator may hold a withheld batch.
-    /// It is off until hosts have shown its gain; see `journal/voter-sets.md`. Must be equal on all. Default: false.
-    pub has_minimal_availability: bool,
     /// Whether the validator blames by A7, which replaces a censor while links flap. It is off until it has had an
     /// independent review; see `journal/sustained-deadline.md`. Default: false.
     pub has_sustained_deadline: bool,
@@ -97,23 +93,11 @@ impl Config {
             long_stall: 15 * Duration::from_millis(parameters.delta_ms),
             max_stall: MAX_STALL,
             has_voter_sets: false,
-            has_minimal_availability: false,
             has_sustained_deadline: false,
             #[cfg(feature = "simulation")]
             removed_rules: &[],
             #[cfg(feature = "simulation")]
             is_lottery_rigged: false,
-        }
-    }
-
-    /// Returns how many attestations are an availability certificate. P7 tolerates 2q - n - 1 lost disks, which
-    /// exceeds f in a committee of two.
-    pub fn get_availability_quorum(&self, committee: &Committee) -> usize {
-        let quorum = committee.get_quorum();
-        if self.has_minimal_availability && committee.has_minimal_availability() {
-            (committee.get_fault_limit() + 1).max(2 * quorum - committee.get_voter_count())
-        } else {
-            quorum
         }
     }
 }
@@ -126,7 +110,6 @@ pub(crate) struct Settings {
     pub validator_count: usize,
     pub fault_limit: usize,
     pub quorum: usize,
-    pub availability_quorum: usize,
     pub fast_quorum: usize,
     pub has_sustained_deadline: bool,
     pub has_voter_sets: bool,
@@ -152,7 +135,6 @@ impl Settings {
             validator_count: committee.get_size(),
             fault_limit: committee.get_fault_limit(),
             quorum: committee.get_quorum(),
-            availability_quorum: config.get_availability_quorum(committee),
             fast_quorum: get_fast_quorum(committee),
             has_sustained_deadline: config.has_sustained_deadline,
             has_voter_sets: config.has_voter_sets && committee.has_voter_sets(),

@@ -88,9 +88,6 @@ pub struct NodeConfig {
     /// Sets [`vatrena_consensus::Config::has_voter_sets`]. Must be equal on all validators.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub voter_sets: bool,
-    /// Sets [`vatrena_consensus::Config::has_minimal_availability`]. Must be equal on all validators.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub minimal_availability: bool,
     /// Sets [`vatrena_consensus::Config::has_sustained_deadline`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub sustained_deadline: bool,
@@ -140,7 +137,6 @@ impl Default for NodeConfig {
             signature_verifier: VerifierSetting::default(),
             hop_ms: None,
             voter_sets: false,
-            minimal_availability: false,
             sustained_deadline: false,
             min_delta_ms: None,
             min_clock_skew_ms: None,

@@ -57,16 +57,12 @@ pub struct RuleSwitches {
     /// Votes as under protocol version 3.
     #[arg(long = "no-voter-sets", action = clap::ArgAction::SetFalse)]
     has_voter_sets: bool,
-    /// f + 1 attestations are an availability certificate.
-    #[arg(long = "minimal-availability")]
-    has_minimal_availability: bool,
 }
 
 impl RuleSwitches {
     pub fn apply_switches(&self, scenario: Scenario) -> Scenario {
         Scenario {
             has_voter_sets: self.has_voter_sets,
-            has_minimal_availability: self.has_minimal_availability,
             ..scenario
         }
     }

@@ -111,29 +111,6 @@ fn generated_scenarios_pass_without_voter_sets() {
     });
 }
 
-/// In an odd committee, f + 1 is a quorum.
-#[test]
-fn one_honest_holder_suffices_for_withheld_bodies_and_power_losses() {
-    let marks = [
-        Mark::BatchFetched,
-        Mark::FaultInjected(FaultKind::TotalPowerLoss),
-    ];
-    assert_seeds_pass(0..60, &marks, |seed| {
-        let fault_limit = 1 + seed as usize % 3;
-        Scenario {
-            has_minimal_availability: true,
-            behaviors: vec![
-                Behavior::WithholdBody,
-                Behavior::FalseAck,
-                Behavior::ComplaintFlood,
-            ],
-            leader_strategies: vec![LeaderStrategy::Equivocate, LeaderStrategy::Censor],
-            fault_kinds: vec![FaultKind::TotalPowerLoss, FaultKind::ForcedViewChange],
-            ..build_scenario(seed, 2 * fault_limit + 2, fault_limit)
-        }
-    });
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {

@@ -167,11 +167,6 @@ impl Committee {
         self.protocol_version >= ProtocolVersion::VERSION_4
     }
 
-    /// Returns whether f + 1 attestations may be an availability certificate in this epoch (A6).
-    pub fn has_minimal_availability(&self) -> bool {
-        self.protocol_version >= ProtocolVersion::VERSION_4
-    }
-
     /// Returns whether `members` are at least q voters, and not all of them: that is [`crate::VoteSetting::Wide`].
     pub fn is_valid_voter_set(&self, members: ValidatorSet) -> bool {
         self.has_voter_sets()

@@ -31,18 +31,15 @@ pub(crate) struct CertificateCache {
     /// The newest is first.
     polls: VecDeque<CachedPoll>,
     capacity: usize,
-    /// The bits that certify a batch.
-    quorum: usize,
     /// The leading candidates of the poll that is arriving.
     pub poll_prefix: Vec<BatchId>,
 }
 
 impl CertificateCache {
-    pub fn new(capacity: usize, quorum: usize) -> Self {
+    pub fn new(capacity: usize) -> Self {
         Self {
             polls: VecDeque::new(),
             capacity,
-            quorum,
             poll_prefix: Vec::new(),
         }
     }
@@ -114,9 +111,14 @@ impl CertificateCache {
         Ok(())
     }
 
-    /// Returns the position of a poll dated `min_timestamp_ms` or later in which `batch` has a quorum of bits.
-    fn find_poll(&self, batch: &BatchId, min_timestamp_ms: u64) -> Option<usize> {
-        let quorum = self.quorum;
+    /// Returns the position of a poll dated `min_timestamp_ms` or later in which `batch` has q bits.
+    fn find_poll(
+        &self,
+        committee: &Committee,
+        batch: &BatchId,
+        min_timestamp_ms: u64,
+    ) -> Option<usize> {
+        let quorum = committee.get_quorum();
         self.polls.iter().position(|cached| {
             cached.attestations.len() >= quorum
                 && cached.poll.timestamp_ms >= min_timestamp_ms
@@ -131,8 +133,13 @@ impl CertificateCache {
     }
 
     /// Like [`Self::verify_availability`], but verifies nothing.
-    pub fn has_certificate(&self, batch: &BatchId, min_timestamp_ms: u64) -> bool {
-        self.find_poll(batch, min_timestamp_ms).is_some()
+    pub fn has_certificate(
+        &self,
+        committee: &Committee,
+        batch: &BatchId,
+        min_timestamp_ms: u64,
+    ) -> bool {
+        self.find_poll(committee, batch, min_timestamp_ms).is_some()
     }
 
     /// Returns the messages of the verified certificate of `batch`, unless `peer` has already got them.
@@ -143,7 +150,7 @@ impl CertificateCache {
         min_timestamp_ms: u64,
         peer: ValidatorIndex,
     ) -> Vec<Message> {
-        let Some(position) = self.find_poll(batch, min_timestamp_ms) else {
+        let Some(position) = self.find_poll(committee, batch, min_timestamp_ms) else {
             return Vec::new();
         };
         let (cached, validator_count) = (&mut self.polls[position], committee.get_size());
@@ -162,7 +169,7 @@ impl CertificateCache {
         messages
     }
 
-    /// Returns whether `batch` has a quorum of valid bits in a poll dated `min_timestamp_ms` or later.
+    /// Returns whether `batch` has q valid bits in a poll dated `min_timestamp_ms` or later.
     /// Signatures are verified only if `may_verify` allows it.
     pub fn verify_availability(
         &mut self,
@@ -171,7 +178,7 @@ impl CertificateCache {
         min_timestamp_ms: u64,
         may_verify: impl FnOnce() -> bool,
     ) -> Availability {
-        let Some(position) = self.find_poll(batch, min_timestamp_ms) else {
+        let Some(position) = self.find_poll(committee, batch, min_timestamp_ms) else {
             return Availability::Unproven;
         };
         let cached = &mut self.polls[position];

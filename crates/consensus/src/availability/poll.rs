@@ -193,8 +193,8 @@ impl Complaint {
     }
 
     #[must_use]
-    pub(crate) fn verify_certificate(&self, committee: &Committee, quorum: usize) -> bool {
+    pub(crate) fn verify_certificate(&self, committee: &Committee) -> bool {
         self.certificate.statement == Attestation::attest_all(&self.poll)
-            && self.certificate.verify_signers(committee, quorum).is_ok()
+            && self.certificate.verify_quorum(committee).is_ok()
     }
 }

@@ -156,21 +156,20 @@ impl PollTally {
     pub fn extract_certificate(
         &mut self,
         committee: &Committee,
-        quorum: usize,
         is_needed: impl Fn(&BatchId) -> bool,
     ) -> (Option<AvailabilityCertificate>, Vec<ValidatorIndex>) {
         let mut offenders = Vec::new();
         loop {
             let mut indexes: Vec<_> = (0..self.bit_counts.len())
                 .rev()
-                .filter(|&index| self.bit_counts[index] >= quorum)
+                .filter(|&index| self.bit_counts[index] >= committee.get_quorum())
                 .filter(|&index| is_needed(&self.poll.candidates[index]))
                 .collect();
             indexes.dedup_by_key(|index| self.poll.candidates[*index].lane);
             if indexes.is_empty() {
                 return (None, offenders);
             }
-            let certificate = self.select_attestations(&indexes, quorum);
+            let certificate = self.select_attestations(&indexes, committee.get_quorum());
             // After one failure all answers are verified, so that Byzantine validators cannot force many passes.
             let suspects = if offenders.is_empty() {
                 &certificate.attestations

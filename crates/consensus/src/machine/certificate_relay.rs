@@ -136,7 +136,9 @@ impl Consensus {
                 let is_missing = |tip: &BatchId| {
                     let mut caches = view.certificates.values();
                     !self.holdings.holds_batch(tip)
-                        && !caches.any(|cache| cache.has_certificate(tip, min_timestamp_ms))
+                        && !caches.any(|cache| {
+                            cache.has_certificate(&self.committee, tip, min_timestamp_ms)
+                        })
                 };
                 let tips = received
                     .header
@@ -156,9 +158,10 @@ impl Consensus {
         }
         for (recipients, tips) in requests {
             for peer in recipients.iter() {
-                self.view.certificates.entry(peer).or_insert_with(|| {
-                    CertificateCache::new(RELAYED_POLL_CAPACITY, self.settings.availability_quorum)
-                });
+                self.view
+                    .certificates
+                    .entry(peer)
+                    .or_insert_with(|| CertificateCache::new(RELAYED_POLL_CAPACITY));
             }
             self.multicast_message(
                 recipients,

@@ -116,10 +116,7 @@ impl Consensus {
             timestamp_ms: self.clock.wall_ms,
             candidates: vec![batch],
         };
-        let collector = SignatureCollector::with_threshold(
-            Attestation::attest_all(&poll),
-            self.settings.availability_quorum,
-        );
+        let collector = SignatureCollector::new(Attestation::attest_all(&poll));
         let (sent_at, retention) = (self.clock.now, self.settings.get_poll_retention());
         let own_polls = &mut self.complaints.own_polls;
         own_polls.retain(|own_poll| sent_at < own_poll.sent_at + retention);
@@ -162,7 +159,7 @@ impl Consensus {
     fn find_lower_tip(&self, failed_poll: &OwnPoll, oldest_tip: BatchId) -> Option<BatchId> {
         let failed_height = failed_poll.poll.get_only_candidate()?.height;
         let credible_height = self.own_lane.acknowledgements.find_credible_height(
-            self.settings.availability_quorum,
+            self.settings.quorum,
             failed_height,
             failed_poll.collector.get_senders(),
         )?;
@@ -351,11 +348,7 @@ impl Consensus {
         {
             return None;
         }
-        entry.is_verified = entry.is_verified
-            || entry
-                .latest
-                .1
-                .verify_certificate(&self.committee, self.settings.availability_quorum);
+        entry.is_verified = entry.is_verified || entry.latest.1.verify_certificate(&self.committee);
         if entry.is_verified {
             return Some(entry.latest.1.clone());
         }

@@ -74,9 +74,7 @@ impl Consensus {
         }
         let lane = queue.lanes.entry(tip.lane).or_default();
         if is_admitted || self.settings.is_removed(RemovedRule::ComplaintLimit) {
-            if sender != self.index
-                && !complaint.verify_certificate(&self.committee, self.settings.availability_quorum)
-            {
+            if sender != self.index && !complaint.verify_certificate(&self.committee) {
                 return Err(Violation::Complaint);
             }
             lane.verified = Some((tip, complaint.clone()));
@@ -175,10 +173,7 @@ impl Consensus {
                 {
                     return;
                 }
-                if !entry
-                    .1
-                    .verify_certificate(&self.committee, self.settings.availability_quorum)
-                {
+                if !entry.1.verify_certificate(&self.committee) {
                     for queued in queue.lanes.values_mut() {
                         queued.unverified.remove(&sender);
                     }

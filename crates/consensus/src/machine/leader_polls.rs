@@ -114,7 +114,7 @@ impl Consensus {
         attestation: Attestation,
         signature: Signature,
     ) -> Verdict {
-        let (quorum, now) = (self.settings.availability_quorum, self.clock.now);
+        let (quorum, now) = (self.settings.quorum, self.clock.now);
         if let Some(polling) = self.get_polling()
             && let Some((index, tally)) = (polling.tallies.iter_mut().enumerate())
                 .find(|(_, tally)| tally.digest == attestation.poll)
@@ -186,7 +186,7 @@ impl Consensus {
     /// digest of the newest. The leader must then propose, even without a quorum, so that no other
     /// validator can make it look slow.
     pub(super) fn conclude_polls(&mut self) -> Option<Digest> {
-        let quorum = self.settings.availability_quorum;
+        let quorum = self.settings.quorum;
         let polling = &mut self.view.leadership.as_mut()?.polling;
         let participants = self.peers.get_participants();
         let mut concluded_poll = None;
@@ -231,18 +231,15 @@ impl Consensus {
         for mut tally in concluded {
             // Identifying invalid signatures costs several times a certificate.
             if certificate_count < MAX_CERTIFICATES_PER_CONCLUSION && offenders.is_empty() {
-                let (certificate, invalid_signers) = tally.extract_certificate(
-                    &self.committee,
-                    self.settings.availability_quorum,
-                    |tip| polling.candidates.needs_tip(tip),
-                );
+                let (certificate, invalid_signers) = tally
+                    .extract_certificate(&self.committee, |tip| polling.candidates.needs_tip(tip));
                 offenders = invalid_signers.into_iter().collect();
                 if let Some(certificate) = certificate {
                     certificate_count += 1;
                     polling.add_certificate(certificate);
                 }
             }
-            if tally.awaits_answers(self.settings.availability_quorum, |tip| {
+            if tally.awaits_answers(self.settings.quorum, |tip| {
                 polling.candidates.needs_tip(tip)
             }) {
                 polling.tallies.push_back(tally);

@@ -16,12 +16,7 @@ use crate::harness::{Cluster, draw_fraction, milliseconds};
 const LATENCY_WITHOUT_WAIT: Duration = milliseconds(10 + 25 + 21 + 2);
 
 fn start_cluster(validator_count: usize) -> Cluster {
-    start_with_availability(validator_count, false)
-}
-
-fn start_with_availability(validator_count: usize, has_minimal_availability: bool) -> Cluster {
     let mut cluster = Cluster::with_network(&TestNetwork::with_payment_ids(validator_count, None));
-    cluster.config.has_minimal_availability = has_minimal_availability;
     cluster.config.parameters.block_interval_ms = 25;
     cluster.start_validators(&cluster.list_validators());
     cluster.wait_for_new_block(milliseconds(600));
@@ -277,36 +272,5 @@ fn blocks_of_a_set_survive_a_total_power_loss_without_f_of_their_signers() {
         assert!(height > stored_height);
         let blocks = &cluster.get_validator(signer).stored_blocks;
         assert_eq!(blocks[&height].get_hash(), hash);
-    }
-}
-
-/// A6. A committee of two still needs both, since P7 lets one of them lose its disk.
-#[test]
-fn minimal_availability_orders_a_batch_with_one_attestation_fewer_than_an_even_quorum() {
-    for (validator_count, attester_count, has_minimal_availability, is_ordered) in [
-        (6, 3, true, true),
-        (6, 2, true, false),
-        (6, 3, false, false),
-        (7, 3, true, false),
-        (2, 1, true, false),
-    ] {
-        let mut cluster = start_with_availability(validator_count, has_minimal_availability);
-        let (leader, silent) = (
-            cluster.get_leader(0),
-            cluster.list_last_leaders(validator_count - attester_count),
-        );
-        cluster.active_lanes = vec![leader];
-        cluster.filter = Box::new(move |sender, _, message| {
-            let is_dropped = matches!(message, Message::Attest { .. }) && silent.contains(&sender);
-            (!is_dropped).then_some(Duration::ZERO)
-        });
-        cluster.run_for(milliseconds(200));
-        let ordered_count = cluster.get_validator(leader).latencies.len();
-        cluster.run_for(milliseconds(200));
-        assert_eq!(
-            cluster.get_validator(leader).latencies.len() > ordered_count,
-            is_ordered,
-            "{attester_count} of {validator_count} attest"
-        );
     }
 }

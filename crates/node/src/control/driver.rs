@@ -119,7 +119,6 @@ fn create_consensus_config(
         long_stall: mesh_config.get_max_stall(),
         has_voter_sets: context.config.voter_sets,
         has_sustained_deadline: context.config.sustained_deadline,
-        has_minimal_availability: context.config.minimal_availability,
         ..defaults
     }
 }

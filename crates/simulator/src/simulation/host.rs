@@ -153,7 +153,6 @@ impl Host {
             max_stall: scenario.max_stall,
             has_voter_sets: scenario.has_voter_sets,
             has_sustained_deadline: true,
-            has_minimal_availability: scenario.has_minimal_availability,
             removed_rules: scenario.removed_rules,
             is_lottery_rigged: scenario.first_byzantine_view.is_some(),
             ..Config::new(scenario.parameters)

@@ -370,8 +370,7 @@ impl World {
             let bit_count = (attestations.iter())
                 .filter(|signed| signed.held.get_bit(index))
                 .count();
-            if bit_count + missing_bit_count
-                >= self.scenario.get_availability_quorum(&self.committee)
+            if bit_count + missing_bit_count >= self.committee.get_quorum()
                 && let Some(entry) = fields.lanes.get_mut(usize::from(tip.lane))
             {
                 *entry = entry.advance_tip(tip).unwrap_or(*entry);

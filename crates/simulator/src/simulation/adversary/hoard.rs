@@ -42,18 +42,13 @@ impl World {
         self.committee.get_quorum() - self.byzantine.len()
     }
 
-    /// The same for an availability certificate.
-    fn count_needed_attesters(&self) -> usize {
-        self.scenario.get_availability_quorum(&self.committee) - self.byzantine.len()
-    }
-
     /// Returns the honest validators that are sent the hoarded batches.
     pub(super) fn list_hoard_holders(&self) -> Vec<ValidatorIndex> {
         let stalls_voters = (self.scenario.leader_strategies)
             .contains(&LeaderStrategy::StallVoters)
-            && self.honest.len() >= 2 * self.count_needed_attesters();
+            && self.honest.len() >= 2 * self.get_honest_quorum();
         let skipped_count = if stalls_voters {
-            self.count_needed_attesters()
+            self.get_honest_quorum()
         } else {
             0
         };
@@ -98,7 +93,7 @@ impl World {
         lane.complaints.retain(|&height, complaint| {
             height > committed_entry.height && complaint.poll.timestamp_ms + max_age_ms > now_ms
         });
-        let groups = holders.chunks_exact(self.count_needed_attesters());
+        let groups = holders.chunks_exact(self.get_honest_quorum());
         let missing_count = (self.scenario.attack.hoard_depth)
             .saturating_sub(lane.complaints.len() + lane.unpolled.len())
             .min(groups.len());
@@ -133,7 +128,7 @@ impl World {
         attestation: &Attestation,
         signature: Signature,
     ) {
-        let honest_quorum = self.count_needed_attesters();
+        let honest_quorum = self.get_honest_quorum();
         let hoard = &mut self.adversary.hoard;
         let Some((poll, signatures)) = hoard.open_polls.get_mut(&attestation.poll) else {
             return;
