@@ -39,10 +39,6 @@ pub struct Config {
     pub long_stall: Duration,
     /// The longest stall of a correct validator. Must be equal on all. Default: [`MAX_STALL`].
     pub max_stall: Duration,
-    /// Whether the validator names voter sets as a leader, and accepts them, if the protocol version has them. They
-    /// save the wait of Δ beside many faulty validators, and are off until they have had an independent review; see
-    /// `journal/voter-sets.md`. Must be equal on all. Default: false.
-    pub has_voter_sets: bool,
     /// Whether the validator blames by A7, which replaces a censor while links flap. It is off until it has had an
     /// independent review; see `journal/sustained-deadline.md`. Default: false.
     pub has_sustained_deadline: bool,
@@ -92,7 +88,6 @@ impl Config {
             lazy_delay: Duration::ZERO,
             long_stall: 15 * Duration::from_millis(parameters.delta_ms),
             max_stall: MAX_STALL,
-            has_voter_sets: false,
             has_sustained_deadline: false,
             #[cfg(feature = "simulation")]
             removed_rules: &[],
@@ -112,7 +107,6 @@ pub(crate) struct Settings {
     pub quorum: usize,
     pub fast_quorum: usize,
     pub has_sustained_deadline: bool,
-    pub has_voter_sets: bool,
     pub window_rounds: u64,
     pub delta: Duration,
     pub hop: Duration,
@@ -137,7 +131,6 @@ impl Settings {
             quorum: committee.get_quorum(),
             fast_quorum: get_fast_quorum(committee),
             has_sustained_deadline: config.has_sustained_deadline,
-            has_voter_sets: config.has_voter_sets && committee.has_voter_sets(),
             window_rounds: parameters.window_rounds,
             delta: Duration::from_millis(parameters.delta_ms),
             hop: config.hop.min(Duration::from_millis(parameters.delta_ms)),

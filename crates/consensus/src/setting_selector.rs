@@ -1,4 +1,4 @@
-//! The leader's choice between the wide and the narrow setting (C2).
+//! The leader's choice between the wide and the narrow setting (C2), before protocol version 4.
 //!
 //! Wide costs no wait while three quarters echo, and 2Δ otherwise; narrow nearly always costs Δ. So
 //! noise must not select narrow, and only evidence that wide keeps running into its wait does.

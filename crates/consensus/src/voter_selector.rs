@@ -4,10 +4,11 @@
 //! half. So the leader names the *responsive* validators: those that take part, have echoed a recent round and are not
 //! excluded. It uses all voters while nearly all are responsive, and adds the best of the others if fewer than q are.
 //!
-//! | A member's fast vote is missing from an uncertified round | The member is excluded for |
+//! | Cause | The member is excluded for |
 //! |---|---|
-//! | h after q echoes | 1 s |
-//! | Δ after q echoes | 32Δ, then 256Δ, then 2,048Δ |
+//! | An uncertified round lacks its fast vote h after q echoes | 1 s |
+//! | The same after Δ | 32Δ, then 256Δ, then 2,048Δ |
+//! | The member has proven itself faulty, for example by an invalid fast vote | 2,048Δ |
 //!
 //! The first exclusion does not grow. If it did, noise could exclude all spare members, and a set without those would
 //! be overdue more often.
@@ -92,6 +93,13 @@ impl VoterSelector {
             record.excluded_until = record.excluded_until.max(record.penalized_until);
             record.is_withholding = true;
         }
+    }
+
+    /// Excludes a validator that has sent a provably invalid message. Its invalid fast votes are not missing.
+    pub fn penalize_offender(&mut self, offender: ValidatorIndex, delta: Duration, now: Duration) {
+        let record = &mut self.records[offender];
+        (record.penalty, record.penalized_until) = (MAX_PENALTY_DELTAS * delta, now);
+        self.penalize_members(ValidatorSet::from_iter([offender]), delta, now);
     }
 
     /// Returns the setting of a later round. `participants` includes the leader.

@@ -211,7 +211,6 @@ pub fn install_node(
     has_store: bool,
 ) -> Result<()> {
     let config = NodeConfig {
-        voter_sets: true,
         disk_budget_mib: has_store.then_some(32),
         operator_listen: (Ipv4Addr::UNSPECIFIED, OPERATOR_PORT).into(),
         api_threads: 1,

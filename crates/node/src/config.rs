@@ -85,9 +85,6 @@ pub struct NodeConfig {
     pub signature_verifier: VerifierSetting,
     /// The time that a leader's deadlines allow for one control message or sync. By default 0.4Δ, and at most Δ.
     pub hop_ms: Option<std::num::NonZeroU16>,
-    /// Sets [`vatrena_consensus::Config::has_voter_sets`]. Must be equal on all validators.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub voter_sets: bool,
     /// Sets [`vatrena_consensus::Config::has_sustained_deadline`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub sustained_deadline: bool,
@@ -136,7 +133,6 @@ impl Default for NodeConfig {
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
             signature_verifier: VerifierSetting::default(),
             hop_ms: None,
-            voter_sets: false,
             sustained_deadline: false,
             min_delta_ms: None,
             min_clock_skew_ms: None,

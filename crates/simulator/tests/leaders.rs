@@ -96,14 +96,11 @@ fn noisy_links_and_starved_hosts_depose_no_honest_leader() {
     }
 }
 
-/// Open bug: see `journal/bare-quorum.md`.
 #[test]
-#[should_panic(expected = "finality with exactly a quorum took")]
 fn finality_takes_under_a_second_on_loaded_hosts_with_exactly_a_quorum() {
     for seed in 0..8 {
         let mut scenario = Scenario::create_noisy(seed, 32, 15, Duration::from_secs(8));
         scenario.behaviors = vec![Behavior::Silent];
-        scenario.has_voter_sets = false;
         for commit in run_passing_scenario(&scenario).commits {
             assert!(
                 commit.sealed_at < SETTLED_AT || commit.delay < milliseconds(1_000),

@@ -145,7 +145,7 @@ impl Committee {
     }
 
     #[must_use]
-    pub(crate) fn with_protocol_version(self, protocol_version: ProtocolVersion) -> Self {
+    pub fn with_protocol_version(self, protocol_version: ProtocolVersion) -> Self {
         Self {
             protocol_version,
             ..self

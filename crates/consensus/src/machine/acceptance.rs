@@ -169,9 +169,8 @@ impl Consensus {
 
     /// L1. A header that fails this is not even served to peers, since those of an earlier release cannot decode it.
     fn has_valid_setting(&self, header: &BlockHeader) -> bool {
-        (header.child_setting.get_voter_set()).is_none_or(|members| {
-            self.settings.has_voter_sets && self.committee.is_valid_voter_set(members)
-        })
+        (header.child_setting.get_voter_set())
+            .is_none_or(|members| self.committee.is_valid_voter_set(members))
     }
 
     /// Buffers `header` if it is the recorded proposal of a round near the window.

@@ -8,7 +8,9 @@ use std::{
 };
 
 use vatrena_consensus::Message;
-use vatrena_types::{Height, ValidatorIndex, ValidatorSet, VoteSetting, testing::TestNetwork};
+use vatrena_types::{
+    Height, Signature, ValidatorIndex, ValidatorSet, VoteSetting, testing::TestNetwork,
+};
 
 use crate::harness::{Cluster, draw_fraction, milliseconds};
 
@@ -273,4 +275,23 @@ fn blocks_of_a_set_survive_a_total_power_loss_without_f_of_their_signers() {
         let blocks = &cluster.get_validator(signer).stored_blocks;
         assert_eq!(blocks[&height].get_hash(), hash);
     }
+}
+
+/// They are muted for 10 s, and then look responsive again.
+#[test]
+fn validators_with_invalid_fast_votes_do_not_return_to_the_set() {
+    let (mut cluster, waited_rounds) = start_with_withholders(|_, message| {
+        if let Message::Echo {
+            fast_vote: Some(vote),
+            ..
+        } = message
+        {
+            vote.signature = Signature([7; 64]);
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.run_for(milliseconds(1_000));
+    assert!(!waited_rounds.take().is_empty());
+    cluster.run_for(milliseconds(25_000));
+    assert_eq!(waited_rounds.borrow().len(), 0);
 }

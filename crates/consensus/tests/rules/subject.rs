@@ -57,10 +57,7 @@ impl Subject {
     }
 
     pub fn with_network(network: TestNetwork, index: ValidatorIndex) -> Self {
-        let config = Config {
-            has_voter_sets: true,
-            ..Config::new(network.genesis.parameters)
-        };
+        let config = Config::new(network.genesis.parameters);
         let now = Now {
             monotonic: Duration::ZERO,
             suspended: Duration::ZERO,

@@ -117,7 +117,6 @@ fn create_consensus_config(
         }),
         lazy_delay: Duration::from_millis(context.config.acknowledgement_delay_ms),
         long_stall: mesh_config.get_max_stall(),
-        has_voter_sets: context.config.voter_sets,
         has_sustained_deadline: context.config.sustained_deadline,
         ..defaults
     }

@@ -36,7 +36,7 @@ mod transcript;
 use std::{fmt::Debug, sync::Arc, time::Duration};
 
 use vatrena_types::{
-    Committee, Digest, Signer, ValidatorSet,
+    Committee, Digest, ProtocolVersion, Signer, ValidatorSet,
     simulation::simulate_signatures,
     testing::{TestNetwork, derive_key},
 };
@@ -136,7 +136,12 @@ impl World {
             Digest::hash_value("vatrena/1/simulation", &scenario.seed),
             keys.iter().map(|key| key.get_public_key()).collect(),
         );
-        let committee = Arc::new(committee);
+        let committee = Arc::new(
+            committee.with_protocol_version(match scenario.has_voter_sets {
+                true => ProtocolVersion::LATEST,
+                false => ProtocolVersion::VERSION_3,
+            }),
+        );
         let load = Load::new(&TestNetwork {
             committee: committee.clone(),
             ..TestNetwork::new(1)

@@ -109,7 +109,6 @@ impl Cluster {
         let mut config = Config::new(network.genesis.parameters);
         config.checkpoint_record_count = 32;
         config.is_lottery_rigged = true;
-        config.has_voter_sets = true;
         let create_validator = |_| Validator {
             synced_records: vec![WalRecord::Joined],
             ..Validator::default()
