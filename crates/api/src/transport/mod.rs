@@ -1,6 +1,7 @@
 //! TLS and HTTP/2 with bounds on their memory and their rate, and the services that need no ledger state.
 
 pub(crate) mod buffers;
+mod certificate;
 pub(crate) mod handover;
 pub(crate) mod paced_stream;
 pub(crate) mod retention;

@@ -11,7 +11,6 @@ use std::{io, sync::Arc};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{
     LazyConfigAcceptor,
@@ -20,7 +19,7 @@ use tokio_rustls::{
         SignatureScheme,
         client::danger::HandshakeSignatureValid,
         crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature},
-        pki_types::{CertificateDer, PrivatePkcs8KeyDer, UnixTime},
+        pki_types::{CertificateDer, UnixTime},
         server::{
             Acceptor, CertificateType, NoServerSessionStorage,
             danger::{ClientCertVerified, ClientCertVerifier},
@@ -36,12 +35,8 @@ use vatrena_replica::Membership;
 use vatrena_runtime::SharedWatch;
 use vatrena_types::SecretKey;
 
-/// The DNS name in the certificate of every node. Nodes are identified by key, not by name.
-const SERVER_NAME: &str = "vatrena";
-/// The node's key signs the certificate's DER `SubjectPublicKeyInfo` under this domain.
-const ENDORSEMENT_DOMAIN: &str = "vatrena/1/api-certificate";
-/// The signature follows in hexadecimal, in a subject alternative name.
-const ENDORSEMENT_URI_PREFIX: &str = "vatrena:endorsement:";
+use super::certificate::derive_certificate;
+
 /// rustls keeps a client's certificates for as long as its connection.
 const MAX_CHAIN_BYTES: usize = 8 << 10;
 
@@ -103,16 +98,10 @@ impl KeyAcceptor {
         raw_key_config.send_tls13_tickets = 0;
         raw_key_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
 
-        let key_pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-        let endorsement =
-            transport_key.sign_message(ENDORSEMENT_DOMAIN, &key_pair.subject_public_key_info());
-        let mut parameters = CertificateParams::new([SERVER_NAME.to_owned()])?;
-        parameters.subject_alt_names.push(SanType::URI(
-            format!("{ENDORSEMENT_URI_PREFIX}{endorsement}").try_into()?,
-        ));
+        let (certificate, private_key) = derive_certificate(transport_key)?;
         let certified_key = CertifiedKey::from_der(
-            vec![parameters.self_signed(&key_pair)?.into()],
-            PrivatePkcs8KeyDer::from(key_pair.serialize_der()).into(),
+            vec![certificate],
+            private_key.into(),
             raw_key_config.crypto_provider(),
         )?;
         let mut certificate_config = raw_key_config.clone();
