@@ -16,6 +16,8 @@ COPY crates crates
 RUN cargo build --release --locked --package vatrena
 
 FROM debian:bookworm-slim
+# An S3 store needs the root certificates. The binary has time zones of its own, but prefers the host's.
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates tzdata && rm -r /var/lib/apt/lists
 COPY --from=build /source/target/release/vatrena /usr/local/bin/vatrena
 USER 7400:7400
 VOLUME /var/lib/vatrena

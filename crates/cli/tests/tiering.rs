@@ -520,8 +520,8 @@ fn validators_use_an_s3_server_that_hangs_for_a_while() {
     let mut cluster = Cluster::create_stopped(3);
     let identity = r#"{"identities": [{"name": "node", "credentials": [{"accessKey": "node", "secretKey": "secret"}], "actions": ["Admin"]}]}"#;
     fs::write(cluster.get_path("s3.json"), identity).unwrap();
-    fs::write(
-        cluster.get_path("s3.toml"),
+    vatrena_keys::file::write_private_file(
+        &cluster.get_path("s3.toml"),
         "access_key_id = 'node'\nsecret_access_key = 'secret'",
     )
     .unwrap();

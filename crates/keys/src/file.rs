@@ -1,12 +1,14 @@
 //! Key files: `vatrena-secret-key-1:` and the 32-byte Ed25519 seed in hexadecimal, or a reference to a token.
 
-use std::{fs::Permissions, io::Write, os::unix::fs::PermissionsExt, path::Path};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::{fs::Permissions, io::Write, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use vatrena_types::{Digest, SecretKey};
 
 use crate::token::KeyReference;
 
+const ROOT_ID: u32 = 0;
 const PREFIX: &str = "vatrena-secret-key-1:";
 /// The first line of a reference. TOML follows.
 const REFERENCE_HEADER: &str = "# vatrena-token-key-1";
@@ -25,8 +27,19 @@ pub fn write_private_file(path: &Path, text: &str) -> std::io::Result<()> {
 
 /// Reads a file, and refuses one that other users can access.
 pub fn read_private_file(path: &Path) -> Result<String> {
-    let mode = path.metadata()?.permissions().mode() & 0o777;
-    ensure!(mode & 0o077 == 0, "its mode is {mode:o}, expected 600");
+    let metadata = path.metadata()?;
+    let mode = metadata.mode() & 0o777;
+    let group_bits = match (metadata.uid(), metadata.gid()) {
+        // A Secret of Kubernetes belongs to root, and the process reads it through its group.
+        (ROOT_ID, _) => 0o040,
+        // `fsGroup` lets the group write to the files of a volume. This group is the owner's own.
+        (user_id, group_id) if user_id == group_id => 0o060,
+        _ => 0,
+    };
+    ensure!(
+        mode & 0o077 & !group_bits == 0,
+        "its mode is {mode:o}, expected 600, or 440 if root owns it"
+    );
     Ok(vatrena_storage::read_bounded_text(path)?)
 }
 

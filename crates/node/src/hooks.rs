@@ -2,7 +2,7 @@
 
 use vatrena_network::MeshHooks;
 
-/// The `vatrena` binary always passes `Hooks::default()`, and contains no implementation of a hook.
+/// The `vatrena` binary sets only `operator_listener`, and contains no implementation of a hook.
 #[derive(Default)]
 pub struct Hooks {
     pub control: MeshHooks,
@@ -10,4 +10,6 @@ pub struct Hooks {
     pub api_filter: Option<std::sync::Arc<dyn vatrena_api::ApiFilter>>,
     /// Charges clients to the link budget even if the peer ports listen only on loopback.
     pub paces_loopback_clients: bool,
+    /// A listener that is already bound to `operator_listen`.
+    pub operator_listener: Option<std::net::TcpListener>,
 }

@@ -44,7 +44,7 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A running validator or follower.
 pub struct Node {
-    supervisor: Supervisor,
+    pub(crate) supervisor: Supervisor,
     status: Arc<Status>,
     membership: SharedWatch<Membership>,
     /// `None` until all threads run.
@@ -296,14 +296,24 @@ pub fn run_node(
     create_hooks: impl Fn() -> Hooks,
     handle_start: impl FnOnce(&Node),
 ) -> Result<()> {
+    let directory = NodeDirectory(directory.to_owned());
+    let config = NodeConfig::read_file(&directory.get_config_path())?;
+    run_configured_node(&directory, &config, create_hooks, handle_start)
+}
+
+/// Like [`run_node`], with `config` in place of the file in `directory`.
+pub(crate) fn run_configured_node(
+    directory: &NodeDirectory,
+    config: &NodeConfig,
+    create_hooks: impl Fn() -> Hooks,
+    handle_start: impl FnOnce(&Node),
+) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
     let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
     let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
-    let directory = NodeDirectory(directory.to_owned());
-    let config = NodeConfig::read_file(&directory.get_config_path())?;
-    let Some(node) = start_node(&directory, &config, &create_hooks, &runtime, &mut signals)? else {
+    let Some(node) = start_node(directory, config, &create_hooks, &runtime, &mut signals)? else {
         return Ok(());
     };
     handle_start(&node);

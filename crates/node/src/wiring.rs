@@ -377,16 +377,19 @@ pub(crate) fn start_subsystems(
         transfer_inputs,
         start_execution,
     )?;
-    let collector = operator::start_thread(&Arc::new(OperatorContext {
-        supervisor: supervisor.clone(),
-        directory: directory.clone(),
-        config: config.clone(),
-        membership: membership.clone(),
-        log: log.clone(),
-        own_lane: own_lane.clone(),
-        link_budget,
-        status: status.clone(),
-    }))?;
+    let collector = operator::start_thread(
+        &Arc::new(OperatorContext {
+            supervisor: supervisor.clone(),
+            directory: directory.clone(),
+            config: config.clone(),
+            membership: membership.clone(),
+            log: log.clone(),
+            own_lane: own_lane.clone(),
+            link_budget,
+            status: status.clone(),
+        }),
+        hooks.operator_listener,
+    )?;
     readiness_reader.set_collector(collector);
     Ok(Subsystems {
         planned_stop,

@@ -11,7 +11,7 @@ use rustix::fs::{Access, OFlags, XattrFlags, fcntl_getfl};
 use rustix::io::Errno;
 use tempfile::{NamedTempFile, TempPath};
 
-/// The mode of a new file, before the umask.
+/// The mode of a new file without payment data, before the umask.
 const DEFAULT_MODE: u32 = 0o666;
 const OWNER_MODE: u32 = 0o600;
 /// The limit of Linux on the symbolic links in one path.
@@ -34,7 +34,8 @@ enum Destination {
 }
 
 impl Destination {
-    fn open_path(path: &Path) -> io::Result<Self> {
+    /// A file that does not exist yet gets `new_mode`.
+    fn open_path(path: &Path, new_mode: u32) -> io::Result<Self> {
         let metadata = read_optional_metadata(path)?;
         if let Some(metadata) = &metadata {
             if metadata.is_file()
@@ -51,7 +52,10 @@ impl Destination {
         if target.as_os_str().as_encoded_bytes().ends_with(b"/") {
             return Err(ErrorKind::IsADirectory.into());
         }
-        match (create_replacement(&target, metadata.as_ref()), metadata) {
+        match (
+            create_replacement(&target, metadata.as_ref(), new_mode),
+            metadata,
+        ) {
             (Ok(file), _) => Ok(Self::Replacement { file, target }),
             (Err(_), Some(_)) => tempfile::tempfile().map(|spool| Self::InPlace { spool, target }),
             (Err(error), None) => Err(error),
@@ -96,7 +100,7 @@ pub fn check_writable(path: &Path) -> Result<()> {
         Ok(metadata) if metadata.file_type().is_fifo() => {
             rustix::fs::access(path, Access::WRITE_OK).map_err(io::Error::from)
         }
-        _ => Destination::open_path(path).map(drop),
+        _ => Destination::open_path(path, OWNER_MODE).map(drop),
     };
     result.with_context(|| format!("cannot write {}", path.display()))
 }
@@ -104,13 +108,13 @@ pub fn check_writable(path: &Path) -> Result<()> {
 /// Durably replaces the content of the user's file at `path` with what `write_content` writes.
 ///
 /// A symbolic link is followed, and the file keeps its owner, group, mode and ACL. The replacement is
-/// atomic unless that access, or the directory, rules out a rename.
+/// atomic unless that access, or the directory, rules out a rename. A new file is private, since it has payment data.
 pub fn replace_file(
     path: &Path,
     write_content: impl FnOnce(&mut File) -> Result<()>,
 ) -> Result<()> {
     let write_file = || -> Result<()> {
-        let mut destination = Destination::open_path(path)?;
+        let mut destination = Destination::open_path(path, OWNER_MODE)?;
         write_content(destination.get_file())?;
         Ok(destination.commit_content()?)
     };
@@ -139,7 +143,7 @@ impl StagedFile {
         write_content: impl FnOnce(&mut File) -> Result<()>,
     ) -> Result<Self> {
         let write_file = || -> Result<StagedContent> {
-            let mut destination = Destination::open_path(path)?;
+            let mut destination = Destination::open_path(path, OWNER_MODE)?;
             write_content(destination.get_file())?;
             Ok(match destination {
                 Destination::Replacement { file, target } => {
@@ -180,10 +184,10 @@ impl StagedFile {
 /// file keeps its access if this user can set that.
 pub fn write_file(path: &Path, content: &[u8]) -> Result<()> {
     let write_file = || -> io::Result<()> {
-        let mut destination = match Destination::open_path(path) {
+        let mut destination = match Destination::open_path(path, DEFAULT_MODE) {
             Ok(Destination::InPlace { .. }) | Err(_) if path.is_file() => {
                 let target = follow_links(path)?;
-                let file = create_replacement(&target, None)?;
+                let file = create_replacement(&target, None, DEFAULT_MODE)?;
                 Destination::Replacement { file, target }
             }
             result => result?,
@@ -214,8 +218,12 @@ fn follow_links(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// Creates a temporary file beside `target`, with the access of the file there, which has `metadata`.
-fn create_replacement(target: &Path, metadata: Option<&Metadata>) -> io::Result<NamedTempFile> {
-    let mode = metadata.map_or(DEFAULT_MODE, |_| OWNER_MODE);
+fn create_replacement(
+    target: &Path,
+    metadata: Option<&Metadata>,
+    new_mode: u32,
+) -> io::Result<NamedTempFile> {
+    let mode = metadata.map_or(new_mode, |_| OWNER_MODE);
     let file = tempfile::Builder::new()
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(target.with_file_name(""))?;

@@ -29,9 +29,13 @@ class TokenError(VatrenaError):
 
 def _read_private_file(path: str | os.PathLike[str]) -> str:
     with convert_file_errors(path) as file_path:
-        mode = file_path.stat().st_mode & 0o777
-        if mode & 0o077:
-            raise FormatError(f"{path} has mode {mode:o}, expected 600")
+        metadata = file_path.stat()
+        mode = metadata.st_mode & 0o777
+        # Kubernetes gives a Secret to root, and opens the files of a volume to the owner's group.
+        has_own_group = metadata.st_uid == metadata.st_gid
+        group_bits = 0o040 if metadata.st_uid == 0 else 0o060 if has_own_group else 0
+        if mode & 0o077 & ~group_bits:
+            raise FormatError(f"{path} has mode {mode:o}, expected 600, or 440 if root owns it")
         return file_path.read_text(encoding="utf-8-sig")
 
 

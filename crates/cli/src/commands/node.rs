@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use vatrena_node::operator::logging::{LogFormat, install_logger};
-use vatrena_node::{Hooks, run_node};
+use vatrena_node::run_service;
 
 use crate::output::Exit;
 
@@ -16,6 +16,9 @@ pub struct Arguments {
     /// The format of the log on standard error; RUST_LOG sets its level
     #[arg(long, default_value = "text", value_parser = ["text", "json"])]
     log_format: String,
+    /// Run although the data is in memory, as on tmpfs; only for tests
+    #[arg(long)]
+    allow_volatile_data: bool,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
@@ -24,6 +27,6 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         _ => LogFormat::Text,
     };
     let _flush_guard = install_logger(format)?;
-    run_node(&arguments.dir, Hooks::default, |_| {})?;
+    run_service(&arguments.dir, arguments.allow_volatile_data)?;
     Ok(Exit::Success)
 }

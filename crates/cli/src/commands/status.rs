@@ -126,15 +126,21 @@ fn fetch_document(address: SocketAddr) -> Result<serde_json::Value> {
     let config = ureq::Agent::config_builder()
         .proxy(None)
         .max_redirects(0)
+        .http_status_as_error(false)
         .timeout_global(Some(REQUEST_TIMEOUT));
     let mut response = config
         .build()
         .new_agent()
         .get(format!("http://{address}/status"))
         .call()?;
-    Ok(serde_json::from_str(
-        &response.body_mut().read_to_string()?,
-    )?)
+    let text = response.body_mut().read_to_string()?;
+    ensure!(
+        response.status().is_success(),
+        "{}: {:?}",
+        response.status(),
+        text.trim()
+    );
+    Ok(serde_json::from_str(&text)?)
 }
 
 /// Returns the findings separately, since a node of a later version may have further codes.

@@ -50,6 +50,7 @@ pub fn run_command(command: Command) -> Result<Exit> {
 }
 
 pub fn run_restore(arguments: RestoreArguments) -> Result<Exit> {
+    vatrena_node::host::restrict_new_files();
     let summary = restore_node(&NodeDirectory(arguments.dir))?;
     for warning in &summary.warnings {
         print_diagnostic(format_args!("warning: {warning}"));

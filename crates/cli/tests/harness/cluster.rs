@@ -121,7 +121,7 @@ impl Cluster {
         .assert_exit(0);
     }
 
-    /// Returns the node's `/status`, or `None` if it does not listen yet.
+    /// Returns the node's `/status`, or `None` if it does not run yet.
     pub fn read_status(&self, name: &str) -> Option<StatusReport> {
         let mut stream = TcpStream::connect(self.read_config(name).operator_listen).ok()?;
         stream
@@ -129,7 +129,8 @@ impl Cluster {
             .ok()?;
         let mut response = String::new();
         stream.read_to_string(&mut response).ok()?;
-        Some(serde_json::from_str(response.split_once("\r\n\r\n")?.1).unwrap())
+        let (head, body) = response.split_once("\r\n\r\n")?;
+        (!head.starts_with("HTTP/1.0 503")).then(|| serde_json::from_str(body).unwrap())
     }
 
     /// Asserts that this node alone proves every payment so far: by its log and by the balance.

@@ -47,7 +47,7 @@ fn lookups_that_wait_for_the_store_delay_no_balance() {
     const LOOKUP: &str = "lookup --payer alice --reference RENT";
     let (mut cluster, store) = (Cluster::create_stopped(1), MockS3::start_server());
     let credentials = "access_key_id = 'node'\nsecret_access_key = 'secret'";
-    fs::write(cluster.get_path("s3.toml"), credentials).unwrap();
+    vatrena_keys::file::write_private_file(&cluster.get_path("s3.toml"), credentials).unwrap();
     let template = StoreConfig {
         location: "s3://ledger/".into(),
         endpoint: Some(store.endpoint.clone()),

@@ -8,6 +8,7 @@ mod collector;
 mod control_probe;
 mod diagnosis;
 mod disk_reader;
+mod early_port;
 mod fault_set;
 mod finding;
 mod id_forecast;
@@ -35,6 +36,7 @@ use vatrena_proto::host_check::check_operator_host;
 
 pub(crate) use self::collector::{OperatorContext, StatusCollector};
 pub(crate) use self::control_probe::ProbeResult;
+pub(crate) use self::early_port::EarlyPort;
 use self::trends::SAMPLE_INTERVAL;
 pub use self::{
     diagnosis::format_milliseconds,
@@ -51,10 +53,14 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 
 type HandlerResult<T> = Result<T, (StatusCode, String)>;
 
-/// Binds `operator_listen` and starts the thread that serves it.
-pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<Weak<StatusCollector>> {
+/// Starts the thread that serves `operator_listen`, which it binds unless there is a `listener`.
+pub(crate) fn start_thread(
+    context: &Arc<OperatorContext>,
+    listener: Option<std::net::TcpListener>,
+) -> Result<Weak<StatusCollector>> {
     let address = context.config.operator_listen;
-    let listener = vatrena_network::bind_tcp_listener(address)
+    let listener = listener
+        .map_or_else(|| vatrena_network::bind_tcp_listener(address), Ok)
         .with_context(|| format!("cannot listen on operator_listen {address}"))?;
     let collector = Arc::new(StatusCollector::new(context.clone())?);
     let weak_collector = Arc::downgrade(&collector);

@@ -1,6 +1,7 @@
 //! Blocking calls to S3 or a directory, through `object_store`.
 
 use std::{
+    ffi::OsString,
     io::{self, ErrorKind},
     ops::Range,
     path::Path,
@@ -8,15 +9,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use object_store::{
     GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder, Checksum},
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     local::LocalFileSystem,
     path::Path as ObjectPath,
     prefix::PrefixStore,
 };
+use rustix::io::Errno;
 use tokio::runtime::Runtime;
 use vatrena_network::LinkBudget;
 use vatrena_runtime::Supervisor;
@@ -25,7 +27,7 @@ use vatrena_storage::{ObjectClient, PutMode, is_bad_sector};
 use super::{
     config::{S3_SCHEME, StoreConfig},
     credentials::FileCredentials,
-    http::PacedHttpClient,
+    http::{PacedHttpClient, load_roots},
 };
 
 /// A call may take this long, plus the time of its bytes at [`MIN_BYTES_PER_SECOND`].
@@ -148,10 +150,12 @@ fn build_s3_store(
             let credentials = FileCredentials::new(node_directory.join(path))?;
             AmazonS3Builder::new().with_credentials(Arc::new(credentials))
         }
-        None => AmazonS3Builder::from_env(),
+        None => read_environment(config, std::env::vars_os())?,
     };
     if let Some(endpoint) = &config.endpoint {
-        builder = builder.with_endpoint(endpoint).with_allow_http(true);
+        builder = builder
+            .with_endpoint(endpoint)
+            .with_allow_http(!config.uses_tls());
     }
     if let Some(region) = &config.region {
         builder = builder.with_region(region);
@@ -160,6 +164,11 @@ fn build_s3_store(
         LinkBudget::default()
     } else {
         budget
+    };
+    let roots = match config.uses_tls() {
+        true => load_roots()?,
+        // The provider of the credentials may need them.
+        false => load_roots().unwrap_or_else(|_| rustls::RootCertStore::empty()),
     };
     Ok(builder
         .with_bucket_name(bucket)
@@ -172,8 +181,41 @@ fn build_s3_store(
             retry_timeout: BASE_TIMEOUT / 2,
             ..RetryConfig::default()
         })
-        .with_http_connector(PacedHttpClient::new(budget, window_bytes, BASE_TIMEOUT)?)
+        .with_http_connector(PacedHttpClient::new(
+            roots,
+            budget,
+            window_bytes,
+            BASE_TIMEOUT,
+        )?)
         .build()?)
+}
+
+/// Applies the `AWS_*` entries of `variables`, except those that would change where or how objects are written.
+pub(super) fn read_environment(
+    config: &StoreConfig,
+    variables: impl IntoIterator<Item = (OsString, OsString)>,
+) -> Result<AmazonS3Builder> {
+    use AmazonS3ConfigKey as Key;
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in variables {
+        let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+        match (name.starts_with("AWS_")).then(|| name.to_ascii_lowercase().parse()) {
+            Some(Ok(Key::Endpoint | Key::S3Endpoint)) => ensure!(
+                config.endpoint.is_some(),
+                "{name} is set, but only store.endpoint selects the S3 service; set that key, or unset the variable"
+            ),
+            Some(Ok(
+                Key::VirtualHostedStyleRequest
+                | Key::S3Express
+                | Key::ConditionalPut
+                | Key::Client(_),
+            ))
+            | Some(Err(_))
+            | None => {}
+            Some(Ok(key)) => builder = builder.with_config(key, value),
+        }
+    }
+    Ok(builder)
 }
 
 fn has_io_cause(
@@ -182,6 +224,14 @@ fn has_io_cause(
 ) -> bool {
     let mut causes = std::iter::successors(Some(error), |error| error.source());
     causes.any(|cause| cause.downcast_ref().is_some_and(is_match))
+}
+
+/// A conditional write to a directory creates a hard link. These are the errors of a file system without them.
+fn is_unsupported_link(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::OPNOTSUPP | Errno::PERM | Errno::NOSYS)
+    )
 }
 
 /// Runs `request`, which transfers `size_bytes`. A failure that took as long as a timeout counts as one.
@@ -210,6 +260,11 @@ async fn await_request<T>(
                     "{error}; under systemd, add the directory to the unit's `ReadWritePaths`"
                 );
                 return io::Error::new(ErrorKind::ReadOnlyFilesystem, message);
+            }
+            _ if has_io_cause(&error, is_unsupported_link) => {
+                let message =
+                    format!("{error}; a directory store needs a file system with hard links");
+                return io::Error::other(message);
             }
             _ if started_at.elapsed() >= BASE_TIMEOUT => ErrorKind::TimedOut,
             _ => ErrorKind::Other,

@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use url::{Host, Url};
 use vatrena_storage::{StoreOwner, TierConfig};
 
 pub(super) const S3_SCHEME: &str = "s3://";
@@ -17,6 +18,9 @@ pub struct StoreConfig {
     pub location: String,
     /// The URL of an S3 service other than Amazon's.
     pub endpoint: Option<String>,
+    /// Permits an `http://` endpoint on another host, to which accounts, amounts and ids then travel unencrypted.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_http: bool,
     pub region: Option<String>,
     /// A TOML file with `access_key_id` and `secret_access_key`.
     pub credentials_file: Option<PathBuf>,
@@ -37,6 +41,7 @@ impl Default for StoreConfig {
         Self {
             location: String::new(),
             endpoint: None,
+            allow_http: false,
             region: None,
             credentials_file: None,
             environment_credentials: false,
@@ -69,6 +74,10 @@ impl StoreConfig {
                     .is_none_or(|url| url.starts_with("https://") || url.starts_with("http://")),
                 "store.endpoint must begin with https:// or http://"
             );
+            ensure!(
+                self.uses_tls() || self.allow_http || self.has_loopback_endpoint(),
+                "store.endpoint begins with http://, so all payments would travel unencrypted; use https://, or set store.allow_http = true"
+            );
         } else {
             ensure!(
                 !location.is_empty() && !location.contains("://"),
@@ -94,6 +103,21 @@ impl StoreConfig {
             );
         }
         Ok(())
+    }
+
+    pub(super) fn uses_tls(&self) -> bool {
+        (self.endpoint.as_ref()).is_none_or(|url| url.starts_with("https://"))
+    }
+
+    fn has_loopback_endpoint(&self) -> bool {
+        let url = self.endpoint.as_ref().and_then(|url| Url::parse(url).ok());
+        url.as_ref()
+            .and_then(Url::host)
+            .is_some_and(|host| match host {
+                Host::Domain(name) => name == "localhost",
+                Host::Ipv4(address) => address.is_loopback(),
+                Host::Ipv6(address) => address.is_loopback(),
+            })
     }
 
     pub(super) fn create_tier_config(&self, owner: StoreOwner, segment_bytes: u32) -> TierConfig {

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use object_store::{CredentialProvider, aws::AwsCredential};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use vatrena_storage::read_bounded_text;
+use vatrena_keys::file::read_private_file;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,7 +67,7 @@ impl CredentialProvider for FileCredentials {
 
 fn read_key(path: &Path) -> Result<Arc<AwsCredential>> {
     let text =
-        read_bounded_text(path).with_context(|| format!("cannot read {}", path.display()))?;
+        read_private_file(path).with_context(|| format!("cannot read {}", path.display()))?;
     // The parser's message would quote the secret.
     let credentials: Credentials = toml::from_str(&text).ok().with_context(|| {
         format!(

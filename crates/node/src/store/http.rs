@@ -35,6 +35,21 @@ const STORE_KEY: ClientKey = ClientKey {
 
 type PooledClient = Client<TimeoutConnector<HttpsConnector<PacedConnector>>, HttpRequestBody>;
 
+/// Returns the host's root certificates, and fails if it has none.
+pub(super) fn load_roots() -> anyhow::Result<rustls::RootCertStore> {
+    let (mut roots, loaded) = (
+        rustls::RootCertStore::empty(),
+        rustls_native_certs::load_native_certs(),
+    );
+    roots.add_parsable_certificates(loaded.certs);
+    anyhow::ensure!(
+        !roots.is_empty(),
+        "this host has no root certificates for the store{}; install ca-certificates, or set SSL_CERT_FILE",
+        (loaded.errors.first()).map_or_else(String::new, |error| format!(" ({error})"))
+    );
+    Ok(roots)
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct PacedHttpClient {
     default_client: PooledClient,
@@ -46,12 +61,11 @@ impl PacedHttpClient {
     /// A request fails when no byte has moved for `idle_timeout`. The exception is the wait for the response to an upload,
     /// which the caller must bound.
     pub fn new(
+        roots: rustls::RootCertStore,
         budget: LinkBudget,
         window_bytes: Option<usize>,
         idle_timeout: Duration,
     ) -> anyhow::Result<Self> {
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         let tls_config = rustls::ClientConfig::builder_with_provider(
             rustls::crypto::aws_lc_rs::default_provider().into(),
         )

@@ -100,7 +100,13 @@ async fn the_idle_timeout_does_not_apply_while_a_proxy_forwards_an_upload() {
     });
     // The S3 client passes its objects as a `PutPayload`.
     let request = Request::put(url.await).body(PutPayload::from(vec![7_u8; 1 << 20]).into());
-    let client = PacedHttpClient::new(LinkBudget::default(), None, IDLE_TIMEOUT).unwrap();
+    let client = PacedHttpClient::new(
+        rustls::RootCertStore::empty(),
+        LinkBudget::default(),
+        None,
+        IDLE_TIMEOUT,
+    )
+    .unwrap();
     let response = (client.call(request.unwrap()).await)
         .expect("the idle timeout has ended the wait for the response to a PUT");
     assert_eq!(response.status(), StatusCode::OK);
@@ -115,7 +121,13 @@ async fn the_idle_timeout_ends_a_download_or_an_unread_upload_when_the_store_han
     let listener = socket.listen(2).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let idle_timeout = Duration::from_millis(200);
-    let client = PacedHttpClient::new(LinkBudget::default(), None, idle_timeout).unwrap();
+    let client = PacedHttpClient::new(
+        rustls::RootCertStore::empty(),
+        LinkBudget::default(),
+        None,
+        idle_timeout,
+    )
+    .unwrap();
     for (builder, size_bytes) in [(Request::get(&url), 0), (Request::put(&url), 16 << 20)] {
         let request = builder.body(vec![0_u8; size_bytes].into()).unwrap();
         tokio::time::timeout(Duration::from_secs(60), client.call(request))
@@ -132,4 +144,32 @@ async fn an_upload_times_out_when_the_store_receives_it_and_never_answers() {
     write_credentials(directory.path(), "node");
     let error = upload_object(&create_client(directory.path(), endpoint.await)).unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::TimedOut);
+}
+
+#[test]
+fn an_endpoint_in_the_environment_is_refused_without_one_in_the_configuration() {
+    for name in ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {
+        let variables = [(name.into(), "http://127.0.0.1:1".into())];
+        let result = super::client::read_environment(&StoreConfig::default(), variables);
+        assert!(result.is_err_and(|error| error.to_string().contains(name)));
+    }
+}
+
+#[test]
+fn an_unencrypted_endpoint_on_another_host_needs_allow_http() {
+    for (endpoint, allow_http, is_valid) in [
+        ("http://store.invalid", false, false),
+        ("http://store.invalid", true, true),
+        ("https://store.invalid", false, true),
+        ("http://127.0.0.1:9000", false, true),
+    ] {
+        let config = StoreConfig {
+            location: "s3://ledger/node".into(),
+            endpoint: Some(endpoint.into()),
+            allow_http,
+            environment_credentials: true,
+            ..StoreConfig::default()
+        };
+        assert_eq!(config.validate_fields().is_ok(), is_valid, "{config:?}");
+    }
 }
