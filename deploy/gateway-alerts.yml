@@ -51,3 +51,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has received a payload that it cannot decrypt or parse"
           action: "The gateway's log names the sender and the cause"
+
+      - alert: VatrenaGatewayExpiring
+        expr: >
+          vatrena_gateway_expiry_timestamp_seconds{kind!="revocation_list"} - time() < 7 * 86400
+          or vatrena_gateway_expiry_timestamp_seconds - time() < 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.kind }} of {{ $labels.instance }} has expired, or will within a week"
+          action: "Replace it; see docs/gateway.md"

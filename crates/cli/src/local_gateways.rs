@@ -143,6 +143,8 @@ fn write_directory(
     let config = GatewayConfig {
         listen,
         operator_listen: Some(operator_listen),
+        // No load balancer is in front of it.
+        drain_delay_s: 0,
         ..config
     };
     write_file(&config_path, toml::to_string(&config)?.as_bytes())

@@ -11,6 +11,7 @@ const DEFAULT_PORT: u16 = 8443;
 /// The largest message of each type must fit into its share of the buffer.
 const MIN_BUFFER_MIB: usize = 128;
 const MAX_BUFFER_MIB: usize = 1 << 20;
+const MAX_DRAIN_DELAY_S: usize = 3_600;
 const MAX_COUNT: usize = 10_000_000;
 
 /// Relative paths are resolved against the directory of the file. Unknown keys are errors.
@@ -25,6 +26,8 @@ pub struct GatewayConfig {
     /// The names, besides IP addresses and `localhost`, under which `operator_listen` answers.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub operator_hosts: Vec<String>,
+    /// How long a stopping gateway still serves while `/ready` fails, so that load balancers remove it first.
+    pub drain_delay_s: usize,
     /// The server's certificate chain and its private key, in PEM.
     pub certificate_file: PathBuf,
     pub key_file: PathBuf,
@@ -48,6 +51,7 @@ impl Default for GatewayConfig {
             listen: (Ipv4Addr::LOCALHOST, DEFAULT_PORT).into(),
             operator_listen: None,
             operator_hosts: Vec::new(),
+            drain_delay_s: 10,
             certificate_file: "server.pem".into(),
             key_file: "server.key".into(),
             client_ca_file: "client-ca.pem".into(),
@@ -76,6 +80,7 @@ impl GatewayConfig {
                 MIN_BUFFER_MIB..=MAX_BUFFER_MIB,
             ),
             ("max_connections", config.max_connections, 1..=MAX_COUNT),
+            ("drain_delay_s", config.drain_delay_s, 0..=MAX_DRAIN_DELAY_S),
         ] {
             ensure!(
                 range.contains(&value),
@@ -94,11 +99,33 @@ impl GatewayConfig {
         }
         Ok(config)
     }
+
+    /// Lowers `buffer_mib` to half of `limit_mib`, the memory that the process may use.
+    pub fn fit_memory_bounds(&mut self, limit_mib: u64) {
+        let buffer_mib = (limit_mib as usize / 2).max(MIN_BUFFER_MIB);
+        if buffer_mib < self.buffer_mib {
+            tracing::info!(
+                limit_mib,
+                buffer_mib,
+                "buffer_mib is lowered to fit the memory limit"
+            );
+            self.buffer_mib = buffer_mib;
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn buffer_takes_at_most_half_of_the_memory() {
+        for (limit_mib, expected_mib) in [(100, MIN_BUFFER_MIB), (512, 256), (8_192, 1_024)] {
+            let mut config = GatewayConfig::default();
+            config.fit_memory_bounds(limit_mib);
+            assert_eq!(config.buffer_mib, expected_mib);
+        }
+    }
 
     #[test]
     fn documented_file_has_the_defaults() {

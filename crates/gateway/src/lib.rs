@@ -9,6 +9,7 @@ mod config;
 mod error;
 mod feed_lag;
 mod follower;
+mod handshake_failures;
 pub mod hub_client;
 mod inbox;
 mod metrics;
@@ -18,8 +19,10 @@ mod routes;
 mod server;
 mod submission;
 mod tls;
+mod validity;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::FutureExt;
@@ -63,6 +66,11 @@ struct Gateway {
     open_payments: open_payments::OpenPayments,
     readers: inbox::ReaderPool,
     metrics: metrics::Metrics,
+    handshake_failures: handshake_failures::HandshakeFailureLog,
+    server_validity: validity::Validity,
+    /// Set at the stop signal. The gateway is not ready, and still serves.
+    is_draining: AtomicBool,
+    /// Set after `drain_delay_s`. The gateway ends its hubs' connections.
     is_stopping: watch::Sender<bool>,
 }
 
@@ -92,12 +100,12 @@ impl Gateway {
     }
 }
 
-/// Serves until `stop_signal` completes, and then until the requests in progress have ended. It needs a
-/// multi-threaded Tokio runtime.
+/// Serves until `wait_for_signal` returns, then for `drain_delay_s` or until it returns again, and then until the
+/// requests in progress have ended. It needs a multi-threaded Tokio runtime.
 pub async fn run_gateway(
     config: GatewayConfig,
     bank: Bank,
-    stop_signal: impl Future<Output = ()>,
+    wait_for_signal: impl AsyncFnMut(),
 ) -> Result<()> {
     let member = find_member(&bank.client).await?;
     let options = ReadOptions {
@@ -125,10 +133,19 @@ pub async fn run_gateway(
         open_payments: open_payments::OpenPayments::default(),
         readers: inbox::ReaderPool::default(),
         metrics: metrics::Metrics::new(),
+        handshake_failures: Default::default(),
+        server_validity: listeners.acceptor.server_validity,
+        is_draining: AtomicBool::default(),
         is_stopping: watch::Sender::default(),
         bank,
         config,
     });
+    let grant = gateway.bank.client.get_group().get_grant();
+    let credential_expiry =
+        grant.map(|grant| ("credential", (grant.expires_at_ms / 1_000).cast_signed()));
+    for &(kind, expires_at_s) in listeners.acceptor.expiries.iter().chain(&credential_expiry) {
+        gateway.metrics.record_expiry(kind, expires_at_s);
+    }
     let mut tasks = tokio::task::JoinSet::new();
     // A change that this client has not followed yet may have replaced the key.
     if gateway.check_decryption_key().is_err() {
@@ -139,7 +156,7 @@ pub async fn run_gateway(
     tasks.spawn(gateway.clone().follow_feed());
     tasks.spawn(gateway.clone().close_idle_readers().map(Ok));
     tokio::select! {
-        () = listeners.serve_connections(&gateway, stop_signal) => Ok(()),
+        () = listeners.serve_connections(&gateway, wait_for_signal) => Ok(()),
         Some(result) = tasks.join_next() => result.context("a task of the gateway has failed")?,
     }
 }

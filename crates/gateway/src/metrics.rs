@@ -27,7 +27,8 @@ pub struct Metrics {
     incoming_messages: Family<Labels<1>, Counter>,
     pub unreadable_payloads: Counter,
     pub connections: Gauge,
-    pub failed_handshakes: Counter,
+    failed_handshakes: Family<Labels<1>, Counter>,
+    expiries: Family<Labels<1>, Gauge>,
 }
 
 impl Metrics {
@@ -44,7 +45,8 @@ impl Metrics {
             incoming_messages: Family::default(),
             unreadable_payloads: Counter::default(),
             connections: Gauge::default(),
-            failed_handshakes: Counter::default(),
+            failed_handshakes: Family::default(),
+            expiries: Family::default(),
         };
         let registry = &mut metrics.registry;
         registry.register(
@@ -102,6 +104,11 @@ impl Metrics {
             "The connections whose TLS handshake has failed",
             metrics.failed_handshakes.clone(),
         );
+        registry.register(
+            "expiry_timestamp_seconds",
+            "The Unix time at which a certificate, a revocation list or the credential expires",
+            metrics.expiries.clone(),
+        );
         // An alert on an increase needs the series before its first event.
         for status in [
             StatusCode::OK,
@@ -127,6 +134,18 @@ impl Metrics {
         self.reserved_funds
             .get_or_create(&labels)
             .set(account.status.get_reserved_amount() as f64 / unit);
+    }
+
+    pub fn count_failed_handshake(&self, cause: &'static str) {
+        self.failed_handshakes
+            .get_or_create(&[("cause", cause)])
+            .inc();
+    }
+
+    pub fn record_expiry(&self, kind: &'static str, expires_at_s: i64) {
+        self.expiries
+            .get_or_create(&[("kind", kind)])
+            .set(expires_at_s);
     }
 
     pub fn count_response(&self, status: StatusCode) {

@@ -1,5 +1,6 @@
 //! The HTTP interface, which `openapi.json` describes.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,6 +56,9 @@ impl Gateway {
             (&Method::GET | &Method::HEAD | &Method::OPTIONS, "/ready") => self
                 .check_readiness()
                 .map(|()| create_response(JSON_TYPE, "{\"ready\":true}\n")),
+            (&Method::GET | &Method::HEAD | &Method::OPTIONS, "/health") => {
+                Ok(create_response(JSON_TYPE, "{\"alive\":true}\n"))
+            }
             (&Method::GET, "/metrics") => Ok(create_response(
                 METRICS_TYPE,
                 self.metrics.format_text(self.check_readiness().is_ok()),
@@ -76,8 +80,10 @@ impl Gateway {
 
     fn check_readiness(&self) -> Result<(), HttpError> {
         let is_recent = |time: Instant| time.elapsed() < MAX_STATE_AGE;
-        let cause = if *self.is_stopping.borrow() {
+        let cause = if self.is_draining.load(Relaxed) {
             "the gateway is stopping"
+        } else if let Some(violation) = self.server_validity.find_violation() {
+            return Err(HttpError::create_unavailable(violation));
         } else if !is_recent(self.get_snapshot()?.read_at) {
             "the network has not proven the bank's accounts recently"
         } else if let Some((account, _)) = self.get_snapshot()?.iterate_key_errors().min() {

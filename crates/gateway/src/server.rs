@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -40,7 +41,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Listeners {
     hub: TcpListener,
-    acceptor: HubAcceptor,
+    pub acceptor: HubAcceptor,
     operator: Option<TcpListener>,
 }
 
@@ -61,45 +62,57 @@ impl Listeners {
         })
     }
 
+    /// The operator port stays open until the hubs' requests have ended.
     pub async fn serve_connections(
         self,
         gateway: &Arc<Gateway>,
-        stop_signal: impl Future<Output = ()>,
+        wait_for_signal: impl AsyncFnMut(),
     ) {
         tracing::info!("listening on {}", gateway.config.listen);
-        let shutdown = GracefulShutdown::new();
-        let serve_hub = accept_connections(&self.hub, gateway.config.max_connections, |stream| {
-            serve_tls(
-                gateway.clone(),
-                self.acceptor.clone(),
-                stream,
-                shutdown.watcher(),
-            )
-        });
         let serve_operator = async {
             let Some(listener) = &self.operator else {
                 return std::future::pending().await;
             };
-            let serve_stream = |stream| {
-                serve_http(
-                    gateway.clone(),
-                    stream,
-                    Audience::Operator,
-                    None,
-                    shutdown.watcher(),
-                )
-            };
+            let serve_stream =
+                |stream, _| serve_http(gateway.clone(), stream, Audience::Operator, None);
             accept_connections(listener, MAX_OPERATOR_CONNECTIONS, serve_stream).await
         };
         tokio::select! {
-            () = stop_signal => {}
-            () = serve_hub => {}
+            () = serve_hubs(gateway, self.hub, self.acceptor, wait_for_signal) => {}
             () = serve_operator => {}
         }
-        drop(self);
-        gateway.is_stopping.send_replace(true);
-        _ = timeout(STOP_TIMEOUT, shutdown.shutdown()).await;
     }
+}
+
+async fn serve_hubs(
+    gateway: &Arc<Gateway>,
+    listener: TcpListener,
+    acceptor: HubAcceptor,
+    mut wait_for_signal: impl AsyncFnMut(),
+) {
+    let shutdown = GracefulShutdown::new();
+    let serve_stream = |stream, peer| {
+        serve_tls(
+            gateway.clone(),
+            acceptor.clone(),
+            (stream, peer),
+            shutdown.watcher(),
+        )
+    };
+    let drain_gateway = async {
+        wait_for_signal().await;
+        gateway.is_draining.store(true, Relaxed);
+        let delay = Duration::from_secs(gateway.config.drain_delay_s as u64);
+        tracing::info!("stopping in {delay:?}, or at a second signal");
+        _ = timeout(delay, wait_for_signal()).await;
+    };
+    tokio::select! {
+        () = drain_gateway => {}
+        () = accept_connections(&listener, gateway.config.max_connections, serve_stream) => {}
+    }
+    drop(listener);
+    gateway.is_stopping.send_replace(true);
+    _ = timeout(STOP_TIMEOUT, shutdown.shutdown()).await;
 }
 
 fn bind_port(address: SocketAddr) -> Result<TcpListener> {
@@ -121,16 +134,16 @@ fn bind_port(address: SocketAddr) -> Result<TcpListener> {
 async fn accept_connections<F>(
     listener: &TcpListener,
     max_count: usize,
-    serve_stream: impl Fn(TcpStream) -> F,
+    serve_stream: impl Fn(TcpStream, SocketAddr) -> F,
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
     let permits = Arc::new(Semaphore::new(max_count));
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => {
+            Ok((stream, peer)) => {
                 if let Ok(permit) = permits.clone().try_acquire_owned() {
-                    let connection = serve_stream(stream);
+                    let connection = serve_stream(stream, peer);
                     tokio::spawn(async move { (connection.await, permit) });
                 }
             }
@@ -142,33 +155,30 @@ async fn accept_connections<F>(
     }
 }
 
+/// The gateway's stop waits until `_watcher` is dropped.
 async fn serve_tls(
     gateway: Arc<Gateway>,
     acceptor: HubAcceptor,
-    stream: TcpStream,
-    watcher: Watcher,
+    (stream, peer): (TcpStream, SocketAddr),
+    _watcher: Watcher,
 ) {
     match timeout(HANDSHAKE_TIMEOUT, acceptor.accept_stream(stream))
         .await
         .unwrap_or_else(|error| Err(error.into()))
     {
-        Ok((stream, certificate)) => {
-            serve_http(gateway, stream, Audience::Hub, certificate, watcher).await
-        }
+        Ok((stream, certificate)) => serve_http(gateway, stream, Audience::Hub, certificate).await,
         Err(error) => {
-            gateway.metrics.failed_handshakes.inc();
-            tracing::debug!("a TLS handshake has failed: {error}");
+            let cause = gateway.handshake_failures.record_failure(peer, &error);
+            gateway.metrics.count_failed_handshake(cause);
         }
     }
 }
 
-/// The gateway's stop waits until `_watcher` is dropped.
 async fn serve_http(
     gateway: Arc<Gateway>,
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     audience: Audience,
     certificate: Option<HubCertificate>,
-    _watcher: Watcher,
 ) {
     let mut builder = Builder::new(TokioExecutor::new());
     // The wait for the first bytes, which select the version, has no timeout.
@@ -214,7 +224,7 @@ async fn serve_http(
     let mut is_stopping = gateway.is_stopping.subscribe();
     let wait_for_end = async {
         tokio::select! {
-            _ = is_stopping.wait_for(|&is_stopping| is_stopping) => {}
+            _ = is_stopping.wait_for(|&is_stopping| is_stopping), if audience == Audience::Hub => {}
             // The hub presents a renewed certificate only on a new connection.
             () = certificate_refused.notified() => {}
         }

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
+use rustls::pki_types::{
+    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, UnixTime, pem::PemObject,
+};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::version::TLS13;
 use rustls::{RootCertStore, ServerConfig};
@@ -15,6 +17,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use vatrena_keys::file::read_private_file;
 
 use crate::GatewayConfig;
+use crate::validity::{Validity, find_next_update_s};
 
 pub fn create_provider() -> Arc<CryptoProvider> {
     aws_lc_rs::default_provider().into()
@@ -25,6 +28,9 @@ pub fn create_provider() -> Arc<CryptoProvider> {
 pub struct HubAcceptor {
     acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
+    pub server_validity: Validity,
+    /// The label of each kind of certificate or list, and the Unix time in seconds at which the first of them expires.
+    pub expiries: Vec<(&'static str, i64)>,
 }
 
 impl HubAcceptor {
@@ -69,16 +75,19 @@ impl HubCertificate {
 
 pub fn create_acceptor(config: &GatewayConfig) -> Result<HubAcceptor> {
     let describe_file = |key: &str, path: &Path| format!("cannot use {key} {}", path.display());
+    let mut expiries = Vec::new();
     let verifier = match config.anonymous_access {
         true => WebPkiClientVerifier::no_client_auth(),
-        false => {
-            let roots = read_roots(&config.client_ca_file)
-                .with_context(|| describe_file("client_ca_file", &config.client_ca_file))?;
-            WebPkiClientVerifier::builder_with_provider(roots.into(), create_provider()).build()?
-        }
+        false => create_verifier(&config.client_ca_file, &mut expiries)
+            .with_context(|| describe_file("client_ca_file", &config.client_ca_file))?,
     };
-    let chain = read_certificates(&config.certificate_file)
+    let (server_validity, chain) = read_certificates(&config.certificate_file)
+        .and_then(|chain| Ok((Validity::from_certificates(&chain)?, chain)))
         .with_context(|| describe_file("certificate_file", &config.certificate_file))?;
+    expiries.push(("server_certificate", server_validity.ends_at_s));
+    if let Some(violation) = server_validity.find_violation() {
+        tracing::warn!("{violation}, so the gateway is not ready");
+    }
     let create_config = || -> Result<ServerConfig> {
         let key = PrivateKeyDer::from_pem_slice(read_private_file(&config.key_file)?.as_bytes())?;
         Ok(ServerConfig::builder_with_provider(create_provider())
@@ -95,7 +104,24 @@ pub fn create_acceptor(config: &GatewayConfig) -> Result<HubAcceptor> {
     Ok(HubAcceptor {
         acceptor: Arc::new(server_config).into(),
         verifier,
+        server_validity,
+        expiries,
     })
+}
+
+/// Trusts the authorities in the file at `path`. If it has a revocation list, every authority of a chain needs one.
+fn create_verifier(
+    path: &Path,
+    expiries: &mut Vec<(&'static str, i64)>,
+) -> Result<Arc<dyn ClientCertVerifier>> {
+    let lists: Vec<_> =
+        CertificateRevocationListDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+    let validity = Validity::from_certificates(&read_certificates(path)?)?;
+    expiries.push(("client_authority", validity.ends_at_s));
+    expiries.extend(find_next_update_s(&lists)?.map(|time_s| ("revocation_list", time_s)));
+    let builder =
+        WebPkiClientVerifier::builder_with_provider(read_roots(path)?.into(), create_provider());
+    Ok(builder.with_crls(lists).build()?)
 }
 
 pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {

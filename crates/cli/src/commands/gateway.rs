@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use vatrena_gateway::{Bank, GatewayConfig, run_gateway};
 use vatrena_keys::KeyDirectory;
+use vatrena_node::host;
 use vatrena_node::operator::logging::{LogFormat, install_logger};
 use vatrena_node::signals::StopSignals;
 use vatrena_storage::read_bounded_text;
@@ -25,11 +26,13 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let path = &arguments.config;
     let read_config = || GatewayConfig::parse(&read_bounded_text(path)?, &path.with_file_name(""));
-    let config = read_config().with_context(|| format!("cannot use {}", path.display()))?;
+    let mut config = read_config().with_context(|| format!("cannot use {}", path.display()))?;
     let _flush_guard = install_logger(match arguments.log_format.as_str() {
         "json" => LogFormat::Json,
         _ => LogFormat::Text,
     })?;
+    host::disable_core_dumps()?;
+    config.fit_memory_bounds(host::read_memory_limit_mib()?);
     // The allocator's huge pages add 30 to 50 MiB to the peak of a gateway that reads a backlog.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
@@ -57,5 +60,5 @@ async fn serve_hub(config: GatewayConfig) -> Result<()> {
         time_zone: session.time_zone.clone(),
         is_time_zone_configured: session.is_time_zone_configured,
     };
-    run_gateway(config, bank, signals.wait_for_signal()).await
+    run_gateway(config, bank, async || signals.wait_for_signal().await).await
 }

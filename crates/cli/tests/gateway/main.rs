@@ -5,6 +5,7 @@ mod connections;
 mod harness;
 mod hub;
 mod large_payloads;
+mod life_cycle;
 mod lookups;
 mod readiness;
 mod renewals;
