@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use tokio::{
     runtime::Runtime,
-    signal::unix::{SignalKind, signal},
+    signal::unix::{Signal, SignalKind, signal},
 };
 use vatrena_api::{OwnLane, SocketBudget};
 use vatrena_execution::Settlements;
@@ -296,23 +296,49 @@ pub fn run_node(
     create_hooks: impl Fn() -> Hooks,
     handle_start: impl FnOnce(&Node),
 ) -> Result<()> {
+    let main_thread = MainThread::install_handlers()?;
     let directory = NodeDirectory(directory.to_owned());
     let config = NodeConfig::read_file(&directory.get_config_path())?;
-    run_configured_node(&directory, &config, create_hooks, handle_start)
+    run_configured_node(
+        main_thread,
+        (&directory, &config),
+        create_hooks,
+        handle_start,
+    )
+}
+
+/// The runtime on which the main thread waits, and its signals.
+pub(crate) struct MainThread {
+    runtime: Runtime,
+    signals: StopSignals,
+    hangups: Signal,
+}
+
+impl MainThread {
+    pub fn install_handlers() -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            signals: runtime.block_on(async { StopSignals::install_handlers() })?,
+            hangups: runtime.block_on(async { signal(SignalKind::hangup()) })?,
+            runtime,
+        })
+    }
 }
 
 /// Like [`run_node`], with `config` in place of the file in `directory`.
 pub(crate) fn run_configured_node(
-    directory: &NodeDirectory,
-    config: &NodeConfig,
+    main_thread: MainThread,
+    (directory, config): (&NodeDirectory, &NodeConfig),
     create_hooks: impl Fn() -> Hooks,
     handle_start: impl FnOnce(&Node),
 ) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
-    let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
+    let MainThread {
+        runtime,
+        mut signals,
+        mut hangups,
+    } = main_thread;
     let Some(node) = start_node(directory, config, &create_hooks, &runtime, &mut signals)? else {
         return Ok(());
     };

@@ -5,12 +5,13 @@ use std::path::Path;
 use anyhow::Result;
 
 use crate::config::{NodeConfig, NodeDirectory};
-use crate::node::run_configured_node;
+use crate::node::{MainThread, run_configured_node};
 use crate::operator::EarlyPort;
 use crate::{Hooks, host};
 
 /// Checks the host, and runs the node in `directory` until a signal or a failure.
 pub fn run_service(directory: &Path, is_volatility_allowed: bool) -> Result<()> {
+    let main_thread = MainThread::install_handlers()?;
     host::disable_core_dumps()?;
     host::restrict_new_files();
     let directory = NodeDirectory(directory.to_owned());
@@ -25,7 +26,7 @@ pub fn run_service(directory: &Path, is_volatility_allowed: bool) -> Result<()> 
         operator_listener: (listener.as_ref()).and_then(|listener| listener.try_clone().ok()),
         ..Hooks::default()
     };
-    run_configured_node(&directory, &config, create_hooks, |node| {
+    run_configured_node(main_thread, (&directory, &config), create_hooks, |node| {
         if let Some(sender) = start_sender {
             _ = sender.send(node.supervisor.clone());
         }

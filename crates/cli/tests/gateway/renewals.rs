@@ -36,6 +36,13 @@ async fn a_message_that_is_dated_before_the_horizon_renews_its_ids() {
     let status = post_dated_message(&devnet, 0, &messages[0], devnet.get_today()).await;
     assert_eq!(status, "PDNG AM05");
     let log = devnet.run_command("log --transactions").assert_exit(0);
-    let is_renewal = |line: &&str| line.contains("duplicate") && line.contains("R1");
-    assert_eq!(log.stdout.lines().filter(is_renewal).count(), 2, "{log:#?}");
+    for day_count in [1, 2] {
+        // The line of each block has its time, and precedes its transactions.
+        let time_prefix = format!(" {}T12:", first_date.add_days(day_count));
+        let (_, rest) = log.stdout.split_once(&time_prefix).unwrap();
+        let next_prefix = format!(" {}T12:", first_date.add_days(day_count + 1));
+        let mut lines = rest.split_once(&next_prefix).unwrap().0.lines();
+        let is_renewal = |line: &str| line.contains("duplicate") && line.contains("R1");
+        assert!(lines.any(is_renewal), "day {day_count}: {log:#?}");
+    }
 }
