@@ -35,6 +35,7 @@ pub struct ApiConfig {
     /// The default depends on the size of the committee.
     pub get_batch_interval: Box<dyn Fn(&vatrena_types::Genesis) -> Duration + Send + Sync>,
     pub batch_total_wait: Duration,
+    pub submission_pool_time: Duration,
 }
 
 pub struct ApiContext {

@@ -8,7 +8,7 @@
 //!    +-- reads, in turns --> api-read-N, api-store-N   api-monitor: revocations, quotas, disk
 //! ```
 //!
-//! Each `api-N` thread is a *shard*: a single-threaded runtime that owns a share of the connections.
+//! Each `api-N` thread is a *shard*, which owns a share of the connections.
 //!
 //! The directories are layers, and each imports only from the ones before it: `transport`, `access`, `state`,
 //! `reads`, `submission` and `server`. The files beside this one precede them all, except for `monitor`.
@@ -26,6 +26,7 @@ mod own_lane;
 mod reads;
 mod refusals;
 mod server;
+mod shard;
 mod socket_budget;
 mod state;
 mod submission;
@@ -52,6 +53,7 @@ use crate::{
     access::{principals::Principals, quota::VolumeQuotas},
     fair_pool::FairPool,
     server::listener,
+    shard::Shard,
     state::{
         ApiState,
         admission::Admission,
@@ -81,7 +83,9 @@ pub fn start_threads(
     settlements: Settlements,
     filter: Option<Arc<dyn ApiFilter>>,
 ) -> Result<()> {
-    let runtimes = listener::create_runtimes(context.config.api_threads)?;
+    let (shards, runtimes) = (0..context.config.api_threads)
+        .map(|_| Shard::new())
+        .collect::<std::io::Result<_>>()?;
     let (config, membership) = (&context.config, context.membership.get_value());
     let connection_limit = config.socket_budget.connection_count;
     context
@@ -113,10 +117,7 @@ pub fn start_threads(
         handover: HandoverService::create_server(context),
         standard_services: (StandardServices::new().now_or_never())
             .expect("nothing else holds the new reporter's lock")?,
-        shards: runtimes
-            .iter()
-            .map(|runtime| runtime.handle().clone())
-            .collect(),
+        shards,
     });
     listener::start_shards(&api, runtimes)?;
 

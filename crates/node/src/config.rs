@@ -13,6 +13,12 @@ use crate::store::StoreConfig;
 /// Space is freed in whole segments, and three are always open.
 const MIN_BUDGET_SEGMENT_COUNT: u64 = 32;
 
+const DEFAULT_SUBMISSION_POOL_US: u64 = 4_000;
+
+fn is_default_submission_pool(pool_us: &u64) -> bool {
+    *pool_us == DEFAULT_SUBMISSION_POOL_US
+}
+
 /// A node that this follower reads from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -74,6 +80,9 @@ pub struct NodeConfig {
     pub max_api_connections: usize,
     /// The request and response buffers of all client connections. Above it, the largest are closed.
     pub api_buffer_mib: usize,
+    /// While submissions are frequent, an API thread reads its connections only once in this time. 0 disables that.
+    #[serde(skip_serializing_if = "is_default_submission_pool")]
+    pub submission_pool_us: u64,
     /// How long received batches are pooled, so that they share a verification of signatures and a sync.
     pub verification_pool_us: u64,
     /// The most blocks between two state snapshots. Under load, the transaction count triggers one sooner.
@@ -128,6 +137,7 @@ impl Default for NodeConfig {
             min_free_disk_mib: None,
             max_api_connections: 50_000,
             api_buffer_mib: 1_024,
+            submission_pool_us: DEFAULT_SUBMISSION_POOL_US,
             verification_pool_us: 3_000,
             snapshot_interval_blocks: 4_096,
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
@@ -252,6 +262,11 @@ impl NodeConfig {
                 "{name} is {value}, expected 1 to {maximum}"
             );
         }
+        ensure!(
+            self.submission_pool_us <= 20_000,
+            "submission_pool_us is {}, expected 0 to 20000",
+            self.submission_pool_us
+        );
         let min_budget_mib = MIN_BUDGET_SEGMENT_COUNT * u64::from(self.segment_mib);
         ensure!(
             self.disk_budget_mib.is_none_or(|mib| mib >= min_budget_mib),

@@ -303,6 +303,7 @@ pub(crate) fn start_subsystems(
             batches_directory: directory.get_batches_directory(),
             admin_keys_path: directory.get_admin_keys_path(),
             batch_total_wait: std::time::Duration::from_millis(config.batch_total_wait_ms),
+            submission_pool_time: std::time::Duration::from_micros(config.submission_pool_us),
             api_buffer_mib: config.api_buffer_mib,
             get_batch_interval: Box::new({
                 let config = config.clone();

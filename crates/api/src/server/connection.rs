@@ -274,6 +274,7 @@ async fn serve_calls(
             MAX_READ_REQUEST_BYTES
         };
         caller.lease.record_activity();
+        crate::shard::suspend_pauses();
         let validity = caller.principal.check_validity();
         let call = validity.map(|()| {
             if is_standard_call(&request) {

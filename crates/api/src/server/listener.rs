@@ -2,7 +2,6 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
-    io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
@@ -11,7 +10,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use tokio::{
     net::TcpListener,
-    runtime::{Builder, Runtime},
+    runtime::Runtime,
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, sleep_until},
 };
@@ -30,12 +29,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A handshake takes a shard about 0.2 ms, so this leaves most of its time to established connections.
 const HANDSHAKES_PER_SHARD_SECOND: u64 = 1_500;
 
-pub(crate) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
-    (0..shard_count)
-        .map(|_| Builder::new_current_thread().enable_all().build())
-        .collect()
-}
-
 fn hash_source(hasher: &RandomState, address: SocketAddr) -> u64 {
     match address.ip().to_canonical() {
         IpAddr::V4(address) => hasher.hash_one(address),
@@ -47,17 +40,21 @@ fn hash_source(hasher: &RandomState, address: SocketAddr) -> u64 {
 pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Result<()> {
     let context = &api.context;
     let acceptor = {
-        let _guard = api.shards[0].enter();
+        let _guard = runtimes[0].enter();
         Acceptor::bind_port(context, MAX_HANDSHAKES)?
     };
-    api.shards[0].spawn(api.buffer_budget.clone().enforce_limit());
-    api.shards[0].spawn(accept_connections(api.clone(), acceptor));
+    api.shards[0].spawn_task(api.buffer_budget.clone().enforce_limit());
+    api.shards[0].spawn_task(accept_connections(api.clone(), acceptor));
+    let schedule = (
+        std::time::Instant::now(),
+        context.config.submission_pool_time,
+    );
     for (shard_index, runtime) in runtimes.into_iter().enumerate() {
         let api = api.clone();
         context.supervisor.spawn_responsive_thread(
             &format!("api-{shard_index}"),
             move |supervisor| {
-                runtime.block_on(supervisor.wait_for_stop());
+                api.shards[shard_index].run_until(&runtime, schedule, supervisor.wait_for_stop());
                 api.read_pool.wake_for_stop();
                 Ok(())
             },
@@ -144,7 +141,7 @@ async fn accept_connections(api: Arc<ApiState>, mut acceptor: Acceptor) {
             lease,
         } = connection;
         let connection_api = api.clone();
-        api.shards[shard_index].spawn(async move {
+        api.shards[shard_index].spawn_task(async move {
             if let Err(error) =
                 serve_connection(&connection_api, shard_index, stream, source, lease).await
             {

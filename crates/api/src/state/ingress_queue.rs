@@ -115,6 +115,7 @@ impl IngressQueue {
         state.size_bytes += transaction.get_bytes().len();
         state.first_admitted_at.get_or_insert(now);
         state.wait.add_arrival(now);
+        state.wait.total += crate::shard::get_pause_delay();
         state.entries.push((transaction, ticket));
         let should_wake = std::mem::take(&mut state.is_idle) || self.has_work(&state);
         drop(state);
@@ -150,6 +151,15 @@ impl IngressQueue {
         Intake {
             first_admitted_at: state.first_admitted_at.take(),
             is_sealing_due,
+        }
+    }
+
+    /// Swaps the queue's entries with the empty `entries`, without waiting, for a batch that is about to be sealed.
+    pub fn take_late_entries(&self, entries: &mut Vec<Entry>) {
+        let mut state = self.state.lock();
+        if state.entries.len() < VERIFICATION_GROUP_SIZE {
+            *entries = std::mem::take(&mut *state).entries;
+            self.fill.store(0f32.to_bits(), Relaxed);
         }
     }
 

@@ -51,7 +51,7 @@ pub(crate) struct ApiState {
     pub log_permits: LogPermits,
     pub standard_services: StandardServices,
     pub handover: vatrena_proto::handover_server::HandoverServer<HandoverService>,
-    pub shards: Vec<tokio::runtime::Handle>,
+    pub shards: Vec<crate::shard::Shard>,
 }
 
 impl ApiState {

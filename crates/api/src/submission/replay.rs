@@ -53,7 +53,7 @@ pub(crate) fn group_by_session<T>(mut entries: Vec<(T, Ticket)>) -> Vec<Vec<(T, 
 /// Answers each transaction, whose signature is verified, without storing it if the log has its outcome.
 pub(crate) fn start_answers(api: &Arc<ApiState>, entries: Vec<(Transaction, Ticket)>) {
     for group in group_by_session(entries) {
-        api.shards[group[0].1.session.shard_index].spawn(answer_group(api.clone(), group));
+        api.shards[group[0].1.session.shard_index].spawn_task(answer_group(api.clone(), group));
     }
 }
 

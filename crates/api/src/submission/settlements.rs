@@ -111,7 +111,7 @@ fn answer_block(api: &Arc<ApiState>, CommittedBlock { height, batches }: Committ
     }
     deliveries.flush_answers();
     for group in group_by_session(lookups) {
-        api.shards[group[0].1.session.shard_index].spawn(answer_lookups(api.clone(), group));
+        api.shards[group[0].1.session.shard_index].spawn_task(answer_lookups(api.clone(), group));
     }
 }
 

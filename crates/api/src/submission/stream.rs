@@ -86,6 +86,7 @@ impl SubmitStream {
 
     fn handle_request(&mut self, SubmitRequest { tag, transaction }: SubmitRequest) {
         self.api.context.metrics.count_submission();
+        crate::shard::count_submission();
         self.connection.lease.record_activity();
         self.announce_delay_change();
         let result = self

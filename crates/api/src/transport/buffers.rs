@@ -291,6 +291,9 @@ impl ChargedData {
         stream_charge: &Arc<Charge>,
         backlog: Option<&ReadBacklog>,
     ) -> Bytes {
+        if backlog.is_some() {
+            crate::shard::suspend_pauses();
+        }
         Bytes::from_owner(Self {
             _charge: Charge::with_table_entry(&stream_charge.connection, data.len()),
             _stream_charge: stream_charge.clone(),

@@ -35,6 +35,11 @@ impl<S: AsyncWrite + Unpin> BufferedStream<S> {
         self.buffer = BytesMut::new();
         Poll::Ready(Ok(()))
     }
+
+    fn poll_drain_and_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_drain(context))?;
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
 }
 
 /// A stream that is flushed by [`run_connection`] instead of by its user.
@@ -52,9 +57,10 @@ pub(crate) async fn run_connection<S: AsyncWrite + Unpin, F: Future>(
         if let Poll::Ready(output) = connection.as_mut().poll(context) {
             return Poll::Ready(Ok(output));
         }
-        let mut buffered = shared.lock();
-        ready!(buffered.poll_drain(context))?;
-        ready!(Pin::new(&mut buffered.stream).poll_flush(context))?;
+        if shared.lock().poll_drain_and_flush(context)?.is_pending() {
+            // Otherwise the connection could send only one window per pause.
+            crate::shard::suspend_pauses();
+        }
         Poll::Pending
     })
     .await
