@@ -195,8 +195,14 @@ impl Driver {
             while let Some(action) = self.plane.poll_action() {
                 self.perform_action(now, action)?;
             }
+            // Frames must not wait for the round.
+            self.mesh.flush_frames();
+            let verifier = &mut self.pipeline.verifier;
+            verifier.run_due_round(self.mesh.has_pending_input())?;
 
-            let timeout = self.plane.get_next_deadline(now).saturating_sub(now);
+            let deadline = self.plane.get_next_deadline(now);
+            let timeout =
+                (deadline.saturating_sub(self.started_at.elapsed())).min(verifier.get_timeout());
             self.mesh.poll_events(timeout, &mut events);
         }
         Ok(())
@@ -353,15 +359,7 @@ impl Driver {
                     self.mesh.set_receive_paused(peer, is_paused);
                 }
             }
-            Action::Verify(job) => {
-                let jobs = if job.is_catch_up {
-                    &pipeline.catch_up_batches
-                } else {
-                    &pipeline.live_batches
-                };
-                let heap_bytes = job.bytes.len();
-                jobs.try_push((job, self.started_at + now), heap_bytes)?;
-            }
+            Action::Verify(job) => (self.pipeline.verifier).add_job(job, self.started_at + now),
             Action::Store(token, batch) => {
                 let heap_bytes = batch.get_memory_bytes();
                 pipeline

@@ -1,13 +1,14 @@
 //! The bulk plane: dissemination, verification, storage and retrieval of batches.
 //!
-//! The `bulk` thread drives the mesh and the lanes state machine, and touches no batch body. Bodies
-//! pass through the `batch-check` threads to the `batch-writer`; the `batch-reader` loads them for peers.
+//! The `bulk` thread drives the mesh and the lanes state machine. It authenticates received batches while it has the
+//! time, and otherwise the `batch-check` threads do. The `batch-writer` stores them, and the `batch-reader` loads them for peers.
 
 mod driver;
 mod pipeline;
 mod quarantine;
 mod read_delay;
 mod repair;
+mod rounds;
 mod verifier;
 mod writer;
 

@@ -1,7 +1,7 @@
-//! The threads that authenticate received batches, in rounds, and hand them to the writer.
+//! Authenticates rounds of received batches, and hands them to the writer.
 //!
-//! One thread runs the rounds while it keeps up, so the pools of the owners' signatures grow with the
-//! load. Another joins whenever a round leaves work behind.
+//! The workers get the catch-up batches, and the [rounds](super::rounds) for which the bulk thread has no time. One
+//! worker runs while it keeps up, and another joins whenever it leaves work behind.
 
 use std::{
     sync::Arc,
@@ -15,106 +15,167 @@ use vatrena_replica::bulk_plane::{Input, VerificationJob, authenticate_batches};
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_types::PeerIndex;
 
-use super::{BulkContext, pipeline::Completion, writer::WriteJob};
+use super::{
+    BulkContext,
+    pipeline::{Completion, QUEUE_CAPACITY_BYTES},
+    rounds::{ROUND_COST_BYTES, RoundPool},
+    writer::WriteJob,
+};
 
-/// A round ends with the batch that reaches this cost, which is 1 to 2 ms of work.
-const POOL_BYTES: usize = 512 << 10;
 /// The cost of a header's signature, in hashed bytes.
 const HEADER_COST_BYTES: usize = 8 << 10;
+/// Authentication takes about a tenth of a validator's CPU time.
+const CORES_PER_WORKER: usize = 6;
 
 /// With the time of its arrival.
-pub(super) type ReceivedBatch = (VerificationJob, Instant);
-
-struct Arrivals {
-    jobs: QueueReceiver<ReceivedBatch>,
-    /// What `jobs` brought faster than it is authenticated. No sender's backlog delays another's batches.
-    backlog: FairScheduler<PeerIndex, ReceivedBatch>,
-    last_round_at: Instant,
-}
-
-impl Arrivals {
-    /// Waits until a batch has arrived and `pool_time` has passed since the last round. Batches that arrive
-    /// during that time wake no thread.
-    fn wait_for_round(&mut self, pool_time: Duration) {
-        if self.jobs.get_queued_bytes() < POOL_BYTES {
-            std::thread::sleep(pool_time.saturating_sub(self.last_round_at.elapsed()));
-        }
-        if let Some(received) = self.jobs.pop_with_timeout(STOP_CHECK_INTERVAL) {
-            self.add_job(received);
-        }
-    }
-
-    fn add_job(&mut self, received: ReceivedBatch) {
-        let (sender, cost) = (received.0.sender, compute_authentication_cost(&received.0));
-        self.backlog.push_item(sender, cost as u64, received);
-    }
-
-    /// Returns a pool's worth of batches in fair order.
-    fn take_jobs(&mut self) -> Vec<ReceivedBatch> {
-        while let Some(received) = self.jobs.try_pop() {
-            self.add_job(received);
-        }
-        if !self.backlog.is_empty() {
-            self.last_round_at = Instant::now();
-        }
-        let (mut pool, mut cost) = (Vec::new(), 0);
-        while cost < POOL_BYTES
-            && let Some(received) = self.backlog.pop_item()
-        {
-            cost += compute_authentication_cost(&received.0);
-            pool.push(received);
-        }
-        pool
-    }
-}
+type ReceivedBatch = (VerificationJob, Instant);
 
 fn compute_authentication_cost(job: &VerificationJob) -> usize {
     job.bytes.len() + HEADER_COST_BYTES
 }
 
-/// What the threads of one queue share.
+/// The bulk thread's end.
 pub(super) struct Verifier {
-    /// Held by the thread that runs the next round. The idle threads wait for this lock.
-    arrivals: Mutex<Arrivals>,
+    origin: Instant,
+    pool: RoundPool<ReceivedBatch>,
+    authenticator: Authenticator,
+    live_rounds: QueueSender<Vec<ReceivedBatch>>,
+    /// Has its own workers, so that catch-up does not delay acknowledgements.
+    catch_up_rounds: QueueSender<Vec<ReceivedBatch>>,
+}
+
+impl Verifier {
+    pub fn start_workers(
+        context: &Arc<BulkContext>,
+        writes: QueueSender<WriteJob>,
+        completions: QueueSender<Completion>,
+    ) -> Result<Self> {
+        let authenticator = Authenticator {
+            context: context.clone(),
+            writes,
+            completions,
+        };
+        Ok(Self {
+            origin: Instant::now(),
+            pool: RoundPool::new(Duration::from_micros(context.config.verification_pool_us)),
+            live_rounds: authenticator.start_workers("batch-check", "live_batches")?,
+            catch_up_rounds: authenticator.start_workers("catch-up-check", "catch_up_batches")?,
+            authenticator,
+        })
+    }
+
+    pub fn add_job(&mut self, job: VerificationJob, received_at: Instant) {
+        let cost_bytes = compute_authentication_cost(&job);
+        self.pool.add_item((job, received_at), cost_bytes);
+    }
+
+    /// Returns the time until [`Self::run_due_round`] must be called.
+    pub fn get_timeout(&self) -> Duration {
+        let deadline = self.pool.find_deadline().unwrap_or(Duration::MAX);
+        deadline.saturating_sub(self.origin.elapsed())
+    }
+
+    /// Authenticates the pooled batches if they are due, or has the workers do that.
+    pub fn run_due_round(&mut self, has_unread_input: bool) -> Result<()> {
+        let start = self.origin.elapsed();
+        let Some(round) = self.pool.take_due_round(start) else {
+            return Ok(());
+        };
+        let (catch_up_jobs, live_jobs) =
+            (round.items.into_iter()).partition(|(job, _)| job.is_catch_up);
+        push_round(&self.catch_up_rounds, catch_up_jobs)?;
+        if !round.is_inline || has_unread_input {
+            return push_round(&self.live_rounds, live_jobs);
+        }
+        self.authenticator.authenticate_jobs(live_jobs)?;
+        self.pool.charge_inline_time(start, self.origin.elapsed());
+        Ok(())
+    }
+}
+
+fn push_round(queue: &QueueSender<Vec<ReceivedBatch>>, jobs: Vec<ReceivedBatch>) -> Result<()> {
+    if !jobs.is_empty() {
+        let heap_bytes =
+            jobs.iter().map(|(job, _)| job.bytes.len()).sum::<usize>() + size_of_val(&jobs[..]);
+        queue.try_push(jobs, heap_bytes)?;
+    }
+    Ok(())
+}
+
+/// What the workers of one queue share.
+struct Arrivals {
+    rounds: QueueReceiver<Vec<ReceivedBatch>>,
+    /// What `rounds` brought faster than it is authenticated. No sender's backlog delays another's batches.
+    backlog: FairScheduler<PeerIndex, ReceivedBatch>,
+}
+
+impl Arrivals {
+    /// Returns a round's worth of batches in fair order. It waits only without a backlog.
+    fn take_jobs(&mut self) -> Vec<ReceivedBatch> {
+        let first_round =
+            (self.backlog.is_empty()).then(|| self.rounds.pop_with_timeout(STOP_CHECK_INTERVAL));
+        let rounds = first_round
+            .flatten()
+            .into_iter()
+            .chain(self.rounds.drain_items());
+        for received in rounds.flatten() {
+            let (sender, cost_bytes) =
+                (received.0.sender, compute_authentication_cost(&received.0));
+            self.backlog.push_item(sender, cost_bytes as u64, received);
+        }
+        let (mut jobs, mut cost_bytes) = (Vec::new(), 0);
+        while cost_bytes < ROUND_COST_BYTES
+            && let Some(received) = self.backlog.pop_item()
+        {
+            cost_bytes += compute_authentication_cost(&received.0);
+            jobs.push(received);
+        }
+        jobs
+    }
+}
+
+#[derive(Clone)]
+struct Authenticator {
+    context: Arc<BulkContext>,
     writes: QueueSender<WriteJob>,
     completions: QueueSender<Completion>,
 }
 
-impl Verifier {
-    pub fn new(
-        jobs: QueueReceiver<ReceivedBatch>,
-        writes: QueueSender<WriteJob>,
-        completions: QueueSender<Completion>,
-    ) -> Self {
-        Self {
-            arrivals: Mutex::new(Arrivals {
-                jobs,
-                backlog: FairScheduler::default(),
-                last_round_at: Instant::now(),
-            }),
-            writes,
-            completions,
+impl Authenticator {
+    fn start_workers(
+        &self,
+        thread_name: &str,
+        queue_name: &'static str,
+    ) -> Result<QueueSender<Vec<ReceivedBatch>>> {
+        let supervisor = &self.context.supervisor;
+        let (sender, rounds) = supervisor.create_queue(queue_name, QUEUE_CAPACITY_BYTES);
+        let backlog = FairScheduler::default();
+        let arrivals = Arc::new(Mutex::new(Arrivals { rounds, backlog }));
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        for _ in 0..core_count.div_ceil(CORES_PER_WORKER) {
+            let (worker, arrivals) = (self.clone(), arrivals.clone());
+            supervisor
+                .spawn_responsive_thread(thread_name, move |_| worker.run_worker(&arrivals))?;
         }
+        Ok(sender)
     }
 
-    pub fn run_loop(&self, context: &BulkContext) -> Result<()> {
-        let pool_time = Duration::from_micros(context.config.verification_pool_us);
-        let mut arrivals = self.arrivals.lock();
-        while !context.is_stopping() {
-            if arrivals.backlog.is_empty() {
-                arrivals.wait_for_round(pool_time);
-            }
+    /// The worker that takes the next jobs holds the lock, and the idle ones wait for it.
+    fn run_worker(&self, arrivals: &Mutex<Arrivals>) -> Result<()> {
+        let mut arrivals = arrivals.lock();
+        while !self.context.is_stopping() {
             let jobs = arrivals.take_jobs();
             if arrivals.backlog.is_empty() {
-                self.authenticate_jobs(context, jobs)?;
+                self.authenticate_jobs(jobs)?;
             } else {
-                MutexGuard::unlocked(&mut arrivals, || self.authenticate_jobs(context, jobs))?;
+                MutexGuard::unlocked(&mut arrivals, || self.authenticate_jobs(jobs))?;
             }
         }
         Ok(())
     }
 
-    fn authenticate_jobs(&self, context: &BulkContext, jobs: Vec<ReceivedBatch>) -> Result<()> {
+    fn authenticate_jobs(&self, jobs: Vec<ReceivedBatch>) -> Result<()> {
+        let context = &self.context;
         let (jobs, arrival_times): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
         let batches = authenticate_batches(&context.get_committee(), &jobs);
         let (mut entries, mut heap_bytes) = (Vec::new(), 0);
