@@ -57,6 +57,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Which validators check a batch, and in which order](verification-order.md)
 - [The collapse with f validators down, and signatures before execution](signatures-before-execution.md)
 - [A batch verifier of the project's own](batch-verifier.md)
+- [Wake-ups by thread, and which ones were removed](wake-ups.md)
 - [Sharing the checks of signatures](shared-signature-checks.md)
 - [Fetching headers from peers of which half may lie](header-catch-up.md)
 - [Catching up under load](catch-up-under-load.md)

@@ -25,6 +25,30 @@ The sample finds a fault that is common within seconds. It finds a single forger
 
 The library also keeps ARM, batches below 128 signatures, the ingress, consensus and the clients.
 
+## Measured
+
+On shared vCPUs of a busy AMD Zen 5. For AVX2, both the batch verifier and the library were forced to that backend; all other code kept AVX-512. Costs are µs of CPU time.
+
+| Signatures per batch, with Zipf payers | 32 | 128 | 512 | 2,048 | 8,192 |
+|---|---|---|---|---|---|
+| IFMA: the library, in an earlier run | | 6.0 | | 3.4 | 3.0 |
+| IFMA: the batch verifier (`batch_costs`, one run) | 7.8 | 3.2 | 2.0 | 1.6 | 1.5 |
+| AVX2: the library, in an earlier run | | 17.8 | | 13.5 | 12.5 |
+| AVX2: the batch verifier | 36.0 | 14.1 | 8.0 | 6.0 | 4.6 |
+
+The prototype used raw pointers and no overflow checks, and took 1.7 and 6.3 at 2,048. So the checked slices and the generic code cost nothing that could be measured.
+
+`capacity` at 150,000 payments a second, with the sizes of `main` and batches of 28 kB, in three alternating runs. The sample is included:
+
+| Per payment | `verify`: library | Batch verifier | The validator: library | Batch verifier |
+|---|---|---|---|---|
+| IFMA | 3.66; 3.36; 3.60 | **2.34; 2.28; 1.89** | 9.1; 8.7; 8.9 | **8.0; 8.1; 7.1** |
+| AVX2 | 14.2; 12.8; 13.3 | **6.3; 6.3; 7.0** | 19.9; 17.6; 19.0 | **11.8; 11.1; 13.2** |
+
+That saves 0.2 cores at this rate with IFMA, and 1.0 with AVX2.
+
+A batch with invalid signatures costs less than before. The batch verifier replaces the library's first pass over the whole batch, and the library then splits it once, as it did.
+
 ## Options that lost
 
 These were measured with a prototype.

@@ -1,0 +1,58 @@
+# Wake-ups by thread, and which ones were removed
+
+## Problem
+
+A host with a high steal is slow to wake a core, and in a virtual machine a context switch costs 30 to 40 µs of CPU time. [An earlier entry](speed-of-0.7.0.md) gave 48,000 context switches a second, but not by thread.
+The benchmark's report now has `thread_switches_per_second`.
+
+## Where they are
+
+Eight validators on a dedicated machine, each with the clients of a median validator of `main`: 470 connections and 2,340 payments a second. Blocks, batches and wake-ups had the intervals of 64 validators.
+A validator of `main` receives eight times as many batches and votes. But `bulk` and `control` wake at most about once per millisecond, and `batch-writer` syncs at most every 3 ms.
+
+| Threads | Context switches a second | Cause |
+|---|---|---|
+| `api-N` | 2,590 | One for each submission. The switches took two fifths of these threads' CPU time |
+| `batch-writer` | 1,700 | Four or five for each sync: its queue, the data, the metadata and the flush |
+| `bulk`, `control` | 910, 670 | Paced by `wake_interval_us` |
+| `batch-check` | 480 | One for each round, and preemptions |
+| All others | 1,800 | About 450 are idle threads that check for the stop signal |
+| **All** | **8,150** | |
+
+The number of threads hardly matters, since most of them are idle.
+
+## Changes
+
+Three alternating runs of 9 s on that machine. Each column adds one change.
+
+| | Before | `bulk` authenticates | The API threads pause |
+|---|---|---|---|
+| Context switches a second | 8,196; 8,052; 8,164 | 7,521; 7,278; 7,601 | **6,587; 6,410; 6,493** |
+| `bulk` and `batch-check`, millicores | 139; 139; 120 | 108; 119; 103 | 118; 120; 113 |
+| `api-N`, millicores | 256; 296; 255 | 258; 292; 244 | 232; 242; 221 |
+| Commit p50, ms | 54.8; 58.6; 55.2 | 54.7; 58.4; 53.5 | 55.9; 56.0; 54.7 |
+| Commit p99, ms | 87.2; 92.7; 87.5 | 87.8; 90.9; 86.5 | 87.7; 87.8; 86.8 |
+
+### The bulk thread authenticates received batches
+
+It is awake anyway, and the bytes are in its cache. That removes one sleeping thread from the path of every batch to its acknowledgement. The workers get a round if `bulk` has unread input, or has spent a third of its time on rounds.
+In `capacity` at 150,000 payments a second, both threads together took 1.97, 1.82 and 1.97 µs per payment instead of 2.29, 2.12 and 2.04.
+
+Twelve validators at 72,000 payments a second overloaded the machine and its one disk. There the commit p99 was 381, 290 and 204 with this change, and 166, 313 and 172 without. The machine's host withheld more CPU time in the former runs.
+
+### The API threads pause
+
+While a thread gets more than 1.5 submissions per interval of 4 ms, it reads its sockets only at the end of each interval. [A pause of 1 ms](packets-and-wake-ups.md) had failed, because most intervals were empty.
+Answers to payments end a pause, and reads or unsent output suspend the pauses. The first read after a quiet time still waits for up to 4 ms.
+
+**The first version added 4 to 5 ms to every commit.** The first submission of an interval triggered the seal, so the others missed that batch, and the total wait did not count the pause.
+Now the pause counts as waiting time, and the ingress takes the submissions that arrive while it verifies a batch.
+
+## Considered and not built
+
+| Option | Why not |
+|---|---|
+| One thread drives all API runtimes under a light load | It would save about 700 more switches. But the receipts of a block, about 120 writes, would no longer be sent by four threads at once, which adds an estimated 1 to 3 ms |
+| Fewer waits per sync | In a C program, a direct append and its sync waited 3 to 4 times, with or without `fallocate` or `O_DSYNC`. Only overwriting a zero-filled file took 2, and that doubles the bytes written |
+| `batch-check` also writes | A slow sync would delay the hashing of the next group |
+| Longer pools: `verification_pool_us = 8000` and `wake_interval_us = 2000` | It saved 0.13 cores, and added 19 ms |
