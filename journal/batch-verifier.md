@@ -23,6 +23,8 @@ This code decides who is paid, so it has these guards:
 
 The sample finds a fault that is common within seconds. It finds a single forgery on one validator with a probability of only 1.6%, and on at least one of 64 with 63%. So it is no substitute for the other guards.
 
+A model that had not written the code reviewed it before it became the default, and found no fault. It added tests with chosen extreme coefficients, and with messages of up to 64 KiB.
+
 The library also keeps ARM, batches below 128 signatures, the ingress, consensus and the clients.
 
 ## Measured
