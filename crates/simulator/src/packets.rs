@@ -15,6 +15,9 @@ pub struct PacketArguments {
     /// Scales the control delays, whose median is 17 ms at 100.
     #[arg(long, default_value_t = 25)]
     noise_percent: u32,
+    /// Of every eight hosts, this many lose 25 to 50% of their CPU time.
+    #[arg(long, default_value_t = 0)]
+    starved_eighths: usize,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -27,6 +30,7 @@ impl PacketArguments {
         let silent_counts = [0, (count - 1) / 2];
         let run_case = |silent_count| {
             run_scenario(&Scenario {
+                starved_eighths: self.starved_eighths,
                 lazy_delay: Duration::from_millis(30),
                 batch_interval: Duration::from_millis(28) / count as u32,
                 ..Scenario::create_main(
@@ -64,8 +68,11 @@ fn print_rates(report: &Report, honest_count: usize) {
     print_row("all messages", message_count, size_bytes);
     print_row("writes", traffic.write_count, size_bytes);
     let [p50, p99] = [50, 99].map(|percent| report.get_commit_percentile(percent, start, None));
+    let commits = (report.commits.iter()).filter(|commit| commit.sealed_at >= start);
+    let voting_delays = commits.map(|commit| commit.delay.saturating_sub(commit.proposal_delay));
+    let voting_delay = voting_delays.clone().sum::<Duration>() / voting_delays.count().max(1) as u32;
     println!(
-        "  {:.0} iterations; commit p50 {p50:.1?}, p99 {p99:.1?}",
+        "  {:.0} iterations; commit p50 {p50:.1?}, p99 {p99:.1?}; mean from the proposal {voting_delay:.1?}",
         traffic.iteration_count as f64 / divisor
     );
 }
