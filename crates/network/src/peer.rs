@@ -27,8 +27,6 @@ pub struct PeerStatistics {
     /// TCP payload bytes, including TLS overhead.
     pub sent_bytes: u64,
     pub received_bytes: u64,
-    /// The control segments to the peer that were lost. Only connections with datagrams count them.
-    pub lost_segment_count: u64,
     pub connection_count: u64,
     /// The transport version that the last connection has negotiated.
     pub transport_version: Option<u8>,
@@ -218,9 +216,6 @@ impl Peer {
         if let Some(connection) = &self.connection {
             statistics.sent_bytes += connection.transport.socket.sent_bytes;
             statistics.received_bytes += connection.transport.socket.input.received_bytes;
-            let repair = connection.transport.socket.repair.as_ref();
-            statistics.lost_segment_count +=
-                repair.map_or(0, |repair| repair.get_lost_segment_count());
         }
         statistics
     }

@@ -157,7 +157,7 @@ fn is_blocking_finding(code: FindingCode) -> bool {
         | ClockUnconfirmed | StateTransfer | LaneLag | ExecutionLag | IndexRebuild => true,
         // `links` has their measurements.
         OwnDeltaBreach | OwnClockOffset | UpstreamsAbsent | ValidatorsAbsent | DeltaBreach
-        | DeltaMargin | ClockOffset | BulkAbsent | InvalidMessages => false,
+        | DeltaMargin | PacketLoss | ClockOffset | BulkAbsent | InvalidMessages => false,
         // `has_blocked_storage`, `has_complete_log` and `is_caught_up` have their lasting cases.
         SlowDisk | IncompleteLog | ApiRefusing => false,
         // `has_unreadable_blocks` has these, which matter only if a holder of the log leaves.

@@ -126,6 +126,20 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         ],
         measurements.iter().map(format_row).collect(),
     )?;
+    for entry in measurements
+        .iter()
+        .filter(|entry| !entry.lossy_links.is_empty())
+    {
+        let links = (entry.lossy_links.iter()).map(|link| {
+            format!(
+                "{} {:.1}%",
+                link.receiver,
+                f64::from(link.loss_permille) / 10.0
+            )
+        });
+        let (sender, links) = (entry.name, Vec::from_iter(links).join(", "));
+        print_line(format_args!("lost packets from {sender} to {links}"))?;
+    }
     print_line(format_args!("\nrecommended: --delta-ms {delta_ms}"))?;
     Ok(Exit::Success)
 }

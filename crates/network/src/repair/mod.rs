@@ -9,6 +9,7 @@
 //! proof depends on datagrams, and a link that blocks UDP works as under version 2.
 
 mod datagram;
+mod loss;
 mod schedule;
 
 use std::io::{self, ErrorKind, IoSlice};
@@ -20,6 +21,7 @@ use vatrena_flow::{RateLimit, RateLimiter};
 
 pub(crate) use self::datagram::DatagramKeys;
 use self::datagram::{DATAGRAM_OVERHEAD_BYTES, MAX_DATAGRAM_BYTES};
+use self::loss::SegmentCounts;
 use self::schedule::{RepeatSchedule, TcpState};
 use crate::config::MeshConfig;
 use crate::packet_counts::PacketCounts;
@@ -95,9 +97,8 @@ impl Repair {
         Some(self.origin + self.schedule.get_next_deadline()?)
     }
 
-    /// Returns the count of segments that TCP has retransmitted and that the peer had not received before.
-    pub(crate) fn get_lost_segment_count(&self) -> u64 {
-        self.schedule.get_lost_segment_count()
+    pub(crate) fn get_loss_permille(&self) -> u32 {
+        self.schedule.losses.get_loss_permille()
     }
 
     pub(crate) fn repeat_overdue_bytes(
@@ -168,7 +169,10 @@ fn convert_info(info: &libc::tcp_info) -> TcpState {
         min_round_trip: convert_time(info.tcpi_min_rtt),
         mean_ack_time: convert_time(info.tcpi_rtt),
         ack_time_deviation: convert_time(info.tcpi_rttvar),
-        retransmitted_count: info.tcpi_total_retrans,
-        duplicate_count: info.tcpi_dsack_dups,
+        segments: SegmentCounts {
+            sent_count: info.tcpi_data_segs_out,
+            retransmitted_count: info.tcpi_total_retrans,
+            duplicate_count: info.tcpi_dsack_dups,
+        },
     }
 }

@@ -7,10 +7,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::loss::{LossDetector, SegmentCounts};
+
 /// Linux's 40 ms, and the granularity of its timers.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(50);
-/// A link is lossy for this long after each lost segment.
-const LOSSY_DURATION: Duration = Duration::from_secs(30);
 const REPETITIONS_PER_DELTA: u32 = 5;
 /// Deadlines are multiples of this fraction of Δ, so that one wake-up serves all links of a broadcast.
 const GRID_STEPS_PER_DELTA: u32 = 25;
@@ -23,32 +23,7 @@ pub(super) struct TcpState {
     /// The time from a write to its acknowledgement, including the receiver's delay.
     pub mean_ack_time: Duration,
     pub ack_time_deviation: Duration,
-    pub retransmitted_count: u32,
-    /// The retransmitted segments that the receiver had already (RFC 2883).
-    pub duplicate_count: u32,
-}
-
-/// Counts the retransmissions that were needed. Delayed acknowledgements and stalled hosts cause others.
-#[derive(Default)]
-struct LossDetector {
-    lost_count: u32,
-    /// [`TcpState::retransmitted_count`] at `sampled_at`.
-    retransmitted_count: u32,
-    sampled_at: Duration,
-    lossy_until: Duration,
-}
-
-impl LossDetector {
-    fn record_state(&mut self, now: Duration, delta: Duration, state: TcpState) {
-        // By now, the receiver has reported the duplicates among the sampled retransmissions.
-        if now >= self.sampled_at + 2 * delta {
-            let lost_count = (self.retransmitted_count).saturating_sub(state.duplicate_count);
-            if lost_count > self.lost_count {
-                (self.lost_count, self.lossy_until) = (lost_count, now + LOSSY_DURATION);
-            }
-            (self.retransmitted_count, self.sampled_at) = (state.retransmitted_count, now);
-        }
-    }
+    pub segments: SegmentCounts,
 }
 
 struct Write {
@@ -63,7 +38,7 @@ pub(super) struct RepeatSchedule {
     bytes: VecDeque<u8>,
     /// The position of `bytes` in the stream.
     start_offset: u64,
-    losses: LossDetector,
+    pub losses: LossDetector,
     /// The time from a write to its first repetition, and the step of the grid, as of the last check.
     timeout: Duration,
     grid_step: Duration,
@@ -100,10 +75,6 @@ impl RepeatSchedule {
         ))
     }
 
-    pub fn get_lost_segment_count(&self) -> u64 {
-        self.losses.lost_count.into()
-    }
-
     /// Returns the bytes to repeat now, which may be none, and their offset in the stream.
     pub fn take_due_bytes(
         &mut self,
@@ -111,9 +82,9 @@ impl RepeatSchedule {
         delta: Duration,
         state: TcpState,
     ) -> (u64, &[u8]) {
-        self.losses.record_state(now, delta, state);
+        self.losses.record_counts(now, delta, state.segments);
         self.grid_step = delta / GRID_STEPS_PER_DELTA;
-        self.timeout = compute_timeout(delta, state, now < self.losses.lossy_until);
+        self.timeout = compute_timeout(delta, state, self.losses.is_lossy(now));
         while let Some(write) = self.writes.pop_front_if(|write| {
             let later_bytes = (self.bytes.len() - write.size_bytes) as u64;
             state.unacknowledged_bytes <= later_bytes || now >= write.written_at + delta
@@ -155,6 +126,7 @@ fn compute_timeout(delta: Duration, state: TcpState, is_lossy: bool) -> Duration
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::repair::loss::LOSSY_DURATION;
 
     const DELTA: Duration = Duration::from_millis(100);
     const START: Duration = Duration::from_secs(1);
@@ -168,8 +140,11 @@ mod tests {
             min_round_trip: Duration::from_millis(round_trip_ms),
             mean_ack_time: Duration::from_millis(round_trip_ms + 15),
             ack_time_deviation: Duration::from_millis(10),
-            retransmitted_count,
-            duplicate_count,
+            segments: SegmentCounts {
+                sent_count: 100,
+                retransmitted_count,
+                duplicate_count,
+            },
             unacknowledged_bytes: 0,
         }
     }

@@ -84,9 +84,7 @@ fn frames_in_lost_segments_arrive_once_and_in_order() {
         wait_for_messages(&mut nodes, &messages);
     }
     assert!(nodes[0].mesh.read_packet_counts().useful_datagram_count >= 2);
-    poll_until(&mut nodes, |nodes| {
-        nodes[1].mesh.get_statistics(0).lost_segment_count > 0
-    });
+    poll_until(&mut nodes, |nodes| nodes[1].mesh.get_loss_permille(0) > 0);
 }
 
 #[test]

@@ -166,6 +166,7 @@ impl Links {
             report.is_live = status.live_peers.contains(validator);
             report.is_abstaining = status.abstaining_peers.contains(validator);
             report.clock_offset_ms = self.mesh.get_clock_offset_ms(peer);
+            report.loss_permille = self.mesh.get_loss_permille(peer);
             report.duplicate_connection_count = statistics.duplicate_count;
             report.connection_count = statistics.connection_count;
             report.last_error = statistics.last_error;

@@ -151,6 +151,9 @@ impl StorageFaults {
 pub struct ControlLinkReport {
     pub is_connected: bool,
     pub round_trip_us: Option<u64>,
+    /// The lost packets among the last thousand or so to the validator.
+    #[serde(default)]
+    pub loss_permille: u32,
     /// The delay of the validator's consensus messages, from its decision to their handling here.
     pub delay: LatencyStatistics,
     /// The same without what this node's own stalls explain.

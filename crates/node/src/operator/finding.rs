@@ -94,6 +94,7 @@ declare_enumeration! {
         TimingMismatch,
         DeltaBreach,
         DeltaMargin,
+        PacketLoss,
         ClockOffset,
         LogDatedAhead,
         Abstaining,

@@ -177,6 +177,7 @@ fn list_link_metrics<'a>(member: &MemberReport, link: &'a ControlLinkReport) -> 
         ("control_delay_max_seconds", "Worst control delay of the last 10 s, without this node's stalls", Value::from_microseconds(member.recent_delay_us)),
         ("delta_breaches", "Control messages later than the delay bound, without this node's stalls", Value::Counter(link.sender_delay.breach_count)),
         ("message_gaps", "Silences of over twice the delay bound, without this node's stalls", Value::Counter(link.message_gaps.count)),
+        ("control_loss_ratio", "Share of the recent control packets to the validator that were lost", Value::Gauge(f64::from(link.loss_permille) / 1e3)),
         ("invalid_messages", "Invalid control messages", Value::Counter(link.invalid_message_count)),
         ("duplicate_connections", "Refused second connections with one key", Value::Counter(link.duplicate_connection_count)),
     ]

@@ -21,7 +21,7 @@ use self::load::LoadState;
 use crate::config::NodeConfig;
 
 /// Also separates a probe from a running network, as part of the chain id.
-const DOMAIN: &str = "vatrena/1/probe";
+const DOMAIN: &str = "vatrena/2/probe";
 /// The rate of the echoes of a busy network.
 const MESSAGE_INTERVAL: Duration = Duration::from_millis(25);
 /// Lets the meshes find their minimum round trips before the load starts.
@@ -33,6 +33,10 @@ const RESULT_TIMEOUT: Duration = Duration::from_secs(30);
 const CONTROLLER_DELTA: Duration = Duration::from_millis(50);
 /// The Δ from which the timeouts derive. It is generous, so that a bad link is measured.
 const TIMEOUT_DELTA: Duration = Duration::from_secs(5);
+/// Lost packets are repeated as by a node with this Δ.
+const REPAIR_DELTA: Duration = Duration::from_millis(100);
+/// Keeps a result within one frame.
+const MAX_LOSSY_LINKS: usize = 8;
 const MAX_DELAY_US: u64 = 3_600_000_000;
 
 /// Each level includes the previous one.
@@ -59,6 +63,14 @@ pub struct Measurement {
     pub max_us: u64,
     pub slowest_sender: AccountId,
     pub bulk_received_mbit_s: u64,
+    /// The members to which its control packets were lost, worst first.
+    pub lossy_links: Vec<LossyLink>,
+}
+
+#[derive(Clone, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct LossyLink {
+    pub receiver: AccountId,
+    pub loss_permille: u32,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -100,7 +112,7 @@ impl Survey {
             ..
         } = self;
         let control_peers = list_peers(|member| &member.control_address);
-        let control_config = MeshConfig::new_control(
+        let mut control_config = MeshConfig::new_control(
             chain_id,
             transport_key,
             Some(config.control_listen),
@@ -108,6 +120,7 @@ impl Survey {
             4_096,
             TIMEOUT_DELTA,
         );
+        control_config.repair_duration = Some(REPAIR_DELTA);
         let bulk_config = MeshConfig::new_bulk(
             chain_id,
             transport_key,
@@ -196,6 +209,7 @@ impl Session<'_> {
             max_us: self.slowest.0,
             slowest_sender: members[self.slowest.1].name,
             bulk_received_mbit_s: received_bits / duration.as_micros() as u64,
+            lossy_links: self.list_lossy_links(),
         };
         self.broadcast_message(&Message::Result(own_result.clone()));
         self.results[*own_index] = Some(own_result);
@@ -204,6 +218,17 @@ impl Session<'_> {
         })?;
         self.poll_until(Instant::now() + LINGER_DURATION)?;
         Ok(self.results.into_iter().flatten().collect())
+    }
+
+    fn list_lossy_links(&self) -> Vec<LossyLink> {
+        let links = (self.survey.members.iter().enumerate()).map(|(peer, member)| LossyLink {
+            receiver: member.name,
+            loss_permille: self.mesh.get_loss_permille(peer),
+        });
+        let mut links = Vec::from_iter(links.filter(|link| link.loss_permille > 0));
+        links.sort_by_key(|link| std::cmp::Reverse(link.loss_permille));
+        links.truncate(MAX_LOSSY_LINKS);
+        links
     }
 
     fn measure_under_load(&mut self) -> Result<()> {
@@ -261,7 +286,7 @@ impl Session<'_> {
                     .map(|peer| self.describe_peer(peer))
                     .collect();
                 bail!(
-                    "after {timeout:?}, these members lack {subject}: {}. All must run this command with the same descriptors and --duration-s",
+                    "after {timeout:?}, these members lack {subject}: {}. All must run this command with the same release, descriptors and --duration-s",
                     names.join(", ")
                 );
             }

@@ -11,6 +11,8 @@ use crate::operator::{
 
 /// The share of Δ above which a delay is reported, although it is no breach.
 const MARGIN_PERCENT: u64 = 75;
+/// A lower loss of packets is not reported.
+const MIN_LOSS_PERMILLE: u32 = 5;
 
 impl Diagnosis<'_> {
     /// Call it after the checks that find a validator faulty whatever its links do.
@@ -37,6 +39,7 @@ impl Diagnosis<'_> {
             false => fault_set,
         });
         self.describe_bulk_links(fault_set);
+        self.describe_lossy_links();
         // What remains was measured by the peers, or has ended.
         let remaining = (self.report)
             .select_validators(|_, member| member.state == MemberState::Timely)
@@ -113,6 +116,27 @@ impl Diagnosis<'_> {
         ] {
             self.add_about(parties, Finding::new_degraded(code, message, action));
         }
+    }
+
+    /// A lossy link is no fault while its messages are timely.
+    fn describe_lossy_links(&mut self) {
+        let parties = self.select_peers(|index, _| {
+            let permille = self
+                .report
+                .control
+                .as_ref()?
+                .links
+                .get(index)?
+                .loss_permille;
+            let detail = format!("{:.1}%", f64::from(permille) / 10.0);
+            (permille >= MIN_LOSS_PERMILLE).then_some((permille.into(), detail))
+        });
+        let finding = Finding::new_degraded(
+            Code::PacketLoss,
+            "Control packets to these validators are being lost.",
+            "Check the paths to these members, or this host's link if most are listed. Keep the control ports open for UDP, which replaces lost packets.",
+        );
+        self.add_about(parties, finding);
     }
 
     /// Only sets states. The finding `bulk_absent` describes the links.

@@ -105,6 +105,17 @@ fn tolerance_of_64_validators_is_reported_from_half_and_counts_each_once() {
 }
 
 #[test]
+fn lossy_links_are_listed_worst_first_and_count_as_no_fault() {
+    let mut report = create_report(7);
+    for (index, loss_permille) in [(1, 4), (2, 5), (3, 30)] {
+        report.control.as_mut().unwrap().links[index].loss_permille = loss_permille;
+    }
+    assert_eq!(list_findings(&mut report), ["packet_loss bank-3 bank-2"]);
+    assert_eq!(report.findings[0].parties[0].detail, "3.0%");
+    assert!(report.tolerance.unwrap().summary.starts_with("0 faulty"));
+}
+
+#[test]
 fn late_validators_are_listed_slowest_first() {
     let mut report = create_report(32);
     for index in 1..=12 {
