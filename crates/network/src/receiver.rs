@@ -95,6 +95,7 @@ impl Receiver {
             }));
         }
         let cost_bytes = self.process_record(tls)?;
+        transport.socket.count_record();
         if self.unprocessed.is_empty() {
             pool.buffers.push(std::mem::take(&mut self.buffer));
         }

@@ -21,6 +21,8 @@ use crate::socket_input::SocketInput;
 use crate::socket_options::{check_buffer_sizes, configure_socket};
 
 pub(crate) const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
+/// One more than the writes of a block.
+const MAX_UNANSWERED_RECORD_COUNT: u32 = 4;
 
 /// The options precede the TCP handshake, which fixes the window scale and starts congestion control.
 fn create_socket(address: SocketAddr, config: &MeshConfig) -> io::Result<socket2::Socket> {
@@ -64,6 +66,8 @@ pub struct Socket {
     stream: TcpStream,
     pub(crate) input: SocketInput,
     pub(crate) repair: Option<Box<Repair>>,
+    /// The records that were read since the last write.
+    unanswered_record_count: u32,
     is_writable: bool,
     pub(crate) sent_bytes: u64,
 }
@@ -76,6 +80,7 @@ impl Socket {
             stream,
             input: SocketInput::default(),
             repair: None,
+            unanswered_record_count: 0,
             is_writable: false,
             sent_bytes: 0,
         })
@@ -96,6 +101,20 @@ impl Socket {
         (self.repair.as_mut()).map_or(Ok(()), |repair| {
             repair.repeat_overdue_bytes(&self.stream, delta, now)
         })
+    }
+
+    /// Notes that a TLS record, which is one write of the peer, has been read.
+    ///
+    /// The peer's congestion window counts segments, so it must not wait for the acknowledgement of many short ones.
+    /// Losses shrink that window to as few as two.
+    pub(crate) fn count_record(&mut self) {
+        self.unanswered_record_count += 1;
+        if self.unanswered_record_count >= MAX_UNANSWERED_RECORD_COUNT
+            || self.repair.as_ref().is_some_and(|repair| repair.is_lossy())
+        {
+            self.unanswered_record_count = 0;
+            self.input.consume_retained_byte(&self.stream);
+        }
     }
 
     /// See [`SocketInput::fill_spool`].
@@ -129,11 +148,15 @@ impl Socket {
 
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let repeated_bytes = self.input.get_repeated_bytes();
         match (
             self.input.read_bytes(&self.stream, buffer),
             &mut self.repair,
         ) {
             (Err(error), Some(repair)) if error.kind() == ErrorKind::WouldBlock => {
+                if self.input.get_repeated_bytes() < repeated_bytes {
+                    repair.charge_repeated_input();
+                }
                 match repair.receive_datagrams(&mut self.input) {
                     true => self.input.read_bytes(&self.stream, buffer),
                     false => Err(error),
@@ -170,6 +193,7 @@ impl Write for Socket {
         match &result {
             &Ok(byte_count) => {
                 self.sent_bytes += byte_count as u64;
+                self.unanswered_record_count = 0;
                 if let Some(repair) = &mut self.repair {
                     repair.record_write(buffers, byte_count);
                 }

@@ -118,10 +118,16 @@ impl SocketInput {
         (!self.is_closing).then_some(new_bytes + self.spool.len() as u64)
     }
 
-    /// Must precede the closure, which resets the connection and drops unacknowledged output if any input is left.
-    pub(crate) fn consume_retained_byte(&self, mut stream: &TcpStream) {
+    /// Returns the count of bytes by which this input is ahead of the kernel's read position.
+    pub(crate) fn get_repeated_bytes(&self) -> usize {
+        self.repeated_bytes
+    }
+
+    /// Lets the kernel acknowledge at once. It must also precede the closure, which resets the connection and drops
+    /// unacknowledged output if any input is left.
+    pub(crate) fn consume_retained_byte(&mut self, mut stream: &TcpStream) {
         if self.repeated_bytes > 0 {
-            _ = stream.read(&mut [0]);
+            self.repeated_bytes -= stream.read(&mut [0]).unwrap_or(0);
         }
     }
 }

@@ -70,7 +70,8 @@ fn print_rates(report: &Report, honest_count: usize) {
     let [p50, p99] = [50, 99].map(|percent| report.get_commit_percentile(percent, start, None));
     let commits = (report.commits.iter()).filter(|commit| commit.sealed_at >= start);
     let voting_delays = commits.map(|commit| commit.delay.saturating_sub(commit.proposal_delay));
-    let voting_delay = voting_delays.clone().sum::<Duration>() / voting_delays.count().max(1) as u32;
+    let voting_delay =
+        voting_delays.clone().sum::<Duration>() / voting_delays.count().max(1) as u32;
     println!(
         "  {:.0} iterations; commit p50 {p50:.1?}, p99 {p99:.1?}; mean from the proposal {voting_delay:.1?}",
         traffic.iteration_count as f64 / divisor

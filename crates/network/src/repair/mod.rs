@@ -34,16 +34,22 @@ pub(crate) const REPAIR_VERSION: u8 = 3;
 /// The cost of one peer's datagrams. It is apart from the receive budget, so that repetitions never make a barrier
 /// skip a correct peer. The excess stays unread.
 const RECEIVE_LIMIT: RateLimit = RateLimit::per_second(2 << 20, 128 << 10);
-/// The cost of a datagram beyond its length.
-const DATAGRAM_COST_BYTES: u64 = 2 << 10;
+/// The cost of a datagram beyond its length, and of a read that finds only what datagrams have delivered.
+const READ_COST_BYTES: u64 = 2 << 10;
+/// The bytes that are repeated to one peer, which can withhold its acknowledgements. One of 64 validators writes
+/// about 80 kB a second to each other one.
+const SEND_LIMIT: RateLimit = RateLimit::per_second(128 << 10, 128 << 10);
+/// Every IPv4 path carries this, whatever segment size the peer has announced.
+const MIN_DATAGRAM_BYTES: usize = 536;
 
 pub(crate) struct Repair {
     pub(crate) socket: UdpSocket,
     pub(crate) is_readable: bool,
     keys: DatagramKeys,
     schedule: RepeatSchedule,
+    send_limiter: RateLimiter,
     receive_limiter: RateLimiter,
-    /// The origin of the times of `schedule` and `receive_limiter`.
+    /// The origin of the times of `schedule` and the limiters.
     origin: Instant,
     /// Since the last call of [`Self::add_new_counts`].
     sent_count: u64,
@@ -75,6 +81,7 @@ impl Repair {
             is_readable: true,
             keys,
             schedule: RepeatSchedule::new(sent_bytes),
+            send_limiter: RateLimiter::new(SEND_LIMIT),
             receive_limiter: RateLimiter::new(RECEIVE_LIMIT),
             origin,
             sent_count: 0,
@@ -97,6 +104,10 @@ impl Repair {
         Some(self.origin + self.schedule.get_next_deadline()?)
     }
 
+    pub(crate) fn is_lossy(&self) -> bool {
+        self.schedule.losses.is_lossy(self.origin.elapsed())
+    }
+
     pub(crate) fn get_loss_permille(&self) -> u32 {
         self.schedule.losses.get_loss_permille()
     }
@@ -115,9 +126,11 @@ impl Repair {
         let (mut offset, bytes) = self
             .schedule
             .take_due_bytes(now, delta, convert_info(&info));
+        if !(self.send_limiter).try_consume_tokens(now, bytes.len() as u64) {
+            return Ok(());
+        }
         // A larger datagram would be fragmented.
-        let part_bytes = (info.tcpi_snd_mss as usize)
-            .clamp(2 * DATAGRAM_OVERHEAD_BYTES, MAX_DATAGRAM_BYTES)
+        let part_bytes = (info.tcpi_snd_mss as usize).clamp(MIN_DATAGRAM_BYTES, MAX_DATAGRAM_BYTES)
             - DATAGRAM_OVERHEAD_BYTES;
         for part in bytes.chunks(part_bytes) {
             // A full buffer or an ICMP error loses only this repetition.
@@ -126,6 +139,11 @@ impl Repair {
             offset += part.len() as u64;
         }
         Ok(())
+    }
+
+    /// Charges a read of the TCP socket that the receive budget does not see, since it has returned nothing.
+    pub(crate) fn charge_repeated_input(&mut self) {
+        (self.receive_limiter).consume_tokens(self.origin.elapsed(), READ_COST_BYTES);
     }
 
     /// Reads datagrams until one continues `input`, and returns whether one did.
@@ -143,7 +161,7 @@ impl Repair {
                 // Any other error reports an ICMP message about an earlier datagram.
                 result => result.unwrap_or(0),
             };
-            (self.receive_limiter).consume_tokens(now, DATAGRAM_COST_BYTES + byte_count as u64);
+            (self.receive_limiter).consume_tokens(now, READ_COST_BYTES + byte_count as u64);
             if let Some((offset, bytes)) = self.keys.decode_datagram(&buffer[..byte_count])
                 && input.insert_bytes(offset, bytes)
             {

@@ -7,6 +7,7 @@ mod link_budget;
 mod lost_packets;
 mod pacing;
 mod raw_peer;
+mod repair_costs;
 mod support;
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
