@@ -34,6 +34,8 @@ pub struct Config {
     pub hop: Duration,
     /// The longest that the driver delays a lazy message. Default: zero.
     pub lazy_delay: Duration,
+    /// Whether about a third of the validators wait with each lock, and usually need not send it. Default: false.
+    pub staggers_locks: bool,
     /// The shortest time without an input after which a peer may have closed its connection (S4).
     /// Must exceed Δ, and the driver must close a connection that is silent for twice as long. Default: 15Δ.
     pub long_stall: Duration,
@@ -86,6 +88,7 @@ impl Config {
             checkpoint_record_count: 2_048,
             hop: Duration::from_millis(parameters.delta_ms) * 2 / 5,
             lazy_delay: Duration::ZERO,
+            staggers_locks: false,
             long_stall: 15 * Duration::from_millis(parameters.delta_ms),
             max_stall: MAX_STALL,
             has_sustained_deadline: false,
@@ -113,6 +116,7 @@ pub(crate) struct Settings {
     pub block_interval: Duration,
     pub startup_timeout: Duration,
     pub availability_ttl_ms: u64,
+    pub staggers_locks: bool,
     pub max_clock_skew_ms: u64,
     #[cfg(feature = "simulation")]
     removed_rules: &'static [RemovedRule],
@@ -137,6 +141,7 @@ impl Settings {
             block_interval: Duration::from_millis(parameters.block_interval_ms),
             startup_timeout: Duration::from_millis(parameters.startup_timeout_ms),
             availability_ttl_ms: parameters.availability_ttl_ms,
+            staggers_locks: config.staggers_locks,
             max_clock_skew_ms: parameters.max_clock_skew_ms,
             #[cfg(feature = "simulation")]
             removed_rules: config.removed_rules,

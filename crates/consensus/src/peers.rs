@@ -351,6 +351,12 @@ impl Peers {
         self.quorum_round_trip
     }
 
+    /// Returns the count of peers whose round trip is at most `max_round_trip`.
+    pub fn count_near_peers(&self, max_round_trip: Duration) -> usize {
+        let round_trips = self.peers.iter().filter_map(|peer| peer.round_trip);
+        round_trips.filter(|time| *time <= max_round_trip).count()
+    }
+
     pub fn get_round_trips(&self, leader: ValidatorIndex) -> RoundTrips {
         RoundTrips {
             quorum: self.quorum_round_trip,

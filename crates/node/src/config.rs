@@ -51,6 +51,11 @@ pub struct NodeConfig {
     /// How long an acknowledgement or a heartbeat waits for another control message to the same
     /// peer, capped at Δ/2. Under load they ride on votes, and no commit waits for them.
     pub acknowledgement_delay_ms: u64,
+    /// Lets a third of the validators wait with each lock. With 64, that saves a fifth of the control packets and a
+    /// quarter of the bytes. It is off because a commit takes about 2 ms longer where packets are cheap; turn it on
+    /// where they limit the hosts. See `journal/control-packets.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub staggered_locks: bool,
     /// The least time between two wake-ups of the control or the bulk thread during a burst of
     /// messages. By default 16 µs per validator, and at most 1 ms.
     pub wake_interval_us: Option<u64>,
@@ -125,6 +130,7 @@ impl Default for NodeConfig {
             batch_interval_ms: None,
             batch_total_wait_ms: 500,
             acknowledgement_delay_ms: 30,
+            staggered_locks: false,
             wake_interval_us: None,
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,

@@ -5,6 +5,8 @@ use std::time::Duration;
 use rayon::prelude::*;
 use vatrena_simulator::simulation::{ControlTraffic, Report, Scenario, run_scenario};
 
+use crate::seeds::RuleSwitches;
+
 /// The defaults are those of `workloads/main.toml`.
 #[derive(clap::Args)]
 pub struct PacketArguments {
@@ -18,6 +20,8 @@ pub struct PacketArguments {
     /// Of every eight hosts, this many lose 25 to 50% of their CPU time.
     #[arg(long, default_value_t = 0)]
     starved_eighths: usize,
+    #[command(flatten)]
+    switches: RuleSwitches,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -29,7 +33,7 @@ impl PacketArguments {
         let duration = Duration::from_secs(self.duration_s);
         let silent_counts = [0, (count - 1) / 2];
         let run_case = |silent_count| {
-            run_scenario(&Scenario {
+            run_scenario(&self.switches.apply_switches(Scenario {
                 starved_eighths: self.starved_eighths,
                 lazy_delay: Duration::from_millis(30),
                 batch_interval: Duration::from_millis(28) / count as u32,
@@ -40,7 +44,7 @@ impl PacketArguments {
                     self.noise_percent,
                     duration,
                 )
-            })
+            }))
         };
         let reports: Vec<_> = silent_counts.into_par_iter().map(run_case).collect();
         for (silent_count, report) in silent_counts.into_iter().zip(&reports) {

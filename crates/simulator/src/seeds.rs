@@ -51,18 +51,22 @@ impl RuleName {
     }
 }
 
-/// Selects the rules of protocol version 4 that a run has.
+/// Selects the optional rules that a run has.
 #[derive(clap::Args)]
 pub struct RuleSwitches {
     /// Votes as under protocol version 3.
     #[arg(long = "no-voter-sets", action = clap::ArgAction::SetFalse)]
     has_voter_sets: bool,
+    /// The node's `staggered_locks`.
+    #[arg(long = "staggered-locks")]
+    staggers_locks: bool,
 }
 
 impl RuleSwitches {
     pub fn apply_switches(&self, scenario: Scenario) -> Scenario {
         Scenario {
             has_voter_sets: self.has_voter_sets,
+            staggers_locks: self.staggers_locks,
             ..scenario
         }
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use vatrena_types::{BlockRef, ValidatorIndex};
 
-use super::{Consensus, Verdict};
+use super::{Consensus, Verdict, lock_timing::LockTiming};
 use crate::{
     BarrierToken, Message, SyncToken, Urgency, Violation, VoteCertificate, WalRecord,
     config::RemovedRule, peers::Work, vote_certificate::Rank,
@@ -21,6 +21,7 @@ struct PublishedLock {
 /// The progress of this view's locks towards confirmation.
 #[derive(Debug)]
 pub(super) struct LockPublication {
+    pub timing: LockTiming,
     last_published: Option<BlockRef>,
     unconfirmed: VecDeque<PublishedLock>,
     /// Per peer, the last lock that it has sent in this view, unverified.
@@ -30,6 +31,7 @@ pub(super) struct LockPublication {
 impl LockPublication {
     pub fn new(validator_count: usize) -> Self {
         Self {
+            timing: LockTiming::default(),
             last_published: None,
             unconfirmed: VecDeque::new(),
             peer_locks: vec![None; validator_count],
@@ -119,7 +121,9 @@ impl Consensus {
             return;
         }
         let lock = lock.clone();
-        if !self.admit_paced_work(self.index, Work::LockPublication) {
+        if !self.is_lock_due(block, lock.is_fast())
+            || !self.admit_paced_work(self.index, Work::LockPublication)
+        {
             return;
         }
         let locks = &mut self.view.locks;

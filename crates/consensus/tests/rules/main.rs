@@ -4,6 +4,7 @@ mod early_start;
 mod election;
 mod encoding;
 mod epochs;
+mod lock_timing;
 mod monitoring;
 mod read_index;
 mod recovery;

@@ -148,6 +148,7 @@ impl Host {
         let chain = ChainThread::recover(self, now.monotonic, seed);
         let config = Config {
             checkpoint_record_count: scenario.checkpoint_record_count,
+            staggers_locks: scenario.staggers_locks,
             lazy_delay: scenario.lazy_delay.min(scenario.get_delta() / 2),
             long_stall: LONG_STALL_DELTAS * scenario.get_delta(),
             max_stall: scenario.max_stall,
