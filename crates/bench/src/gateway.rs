@@ -1,7 +1,8 @@
 //! Open-loop load on the first two gateways of a running `vatrena devnet --gateways`.
 //!
 //! Each bank pays the other with single messages, reads its own messages, and accepts instant payments. A
-//! client of the library pays at a low rate meanwhile, so that the difference is what a gateway adds.
+//! client of the library pays at a low rate meanwhile, so that the difference is what a gateway adds. The third bank
+//! can send credits in bulk to the second, which books them more slowly.
 
 use std::fs::read_to_string;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,7 @@ use vatrena_types::{Genesis, PaymentDetails, Uetr};
 const PROBES_PER_S: u64 = 200;
 /// How long the readers may take for the last messages.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+const BULK_MESSAGE_TRANSACTIONS: u64 = 1_000;
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -46,6 +48,12 @@ pub struct GatewayOptions {
     /// Send instant payments, each of which the other bank answers
     #[arg(long)]
     instant: bool,
+    /// The credits that the third bank sends to the second per second, in thousands
+    #[arg(long, default_value_t = 0, requires = "instant")]
+    bulk_thousands: u64,
+    /// The credits that the second bank books per second
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u64).range(1..))]
+    booking_rate: u64,
     /// The HTTP/2 connections of each bank
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
     connections: u16,
@@ -70,6 +78,8 @@ struct Statistics {
     /// The final statuses that have arrived within the measured seconds.
     settled_count: u64,
     failure_counts: HashMap<String, u64>,
+    bulk_settled_count: usize,
+    bulk_booked_count: usize,
 }
 
 struct Bank {
@@ -91,7 +101,7 @@ impl Bank {
         Ok(Arc::new(Self {
             index,
             bic: endpoints[index].bic.clone(),
-            other_bic: endpoints[1 - index].bic.clone(),
+            other_bic: endpoints[usize::from(index != 1)].bic.clone(),
             connections: try_join_all(connections).await?,
             pid: read_to_string(options.dir.join(format!("gateway-{index}/gateway.pid")))?
                 .trim()
@@ -195,10 +205,15 @@ impl Run {
         mut cursor: String,
     ) -> Result<()> {
         let connection = bank.select_connection(partition.into());
+        let stream = if self.options.instant {
+            "instant"
+        } else {
+            "ordinary"
+        };
         loop {
             let page = connection
                 .get_messages(&format!(
-                    "cursor={cursor}&wait_s=10&partition={partition}/{}",
+                    "cursor={cursor}&wait_s=10&stream={stream}&partition={partition}/{}",
                     self.options.partitions
                 ))
                 .await?;
@@ -233,6 +248,34 @@ impl Run {
                     self.compute_time(serial, self.options.rate),
                 );
             }
+        }
+    }
+
+    async fn send_bulk_message(self: Arc<Self>, bank: Arc<Bank>, serial: u64) {
+        let payment = ExamplePayment {
+            transaction_id: &format!("B{}{serial}-#", self.id_prefix),
+            debtor_bic: &bank.bic,
+            creditor_bic: &bank.other_bic,
+            amount: "0.01",
+            is_instant: false,
+        };
+        let message = payment.format_bulk_message(BULK_MESSAGE_TRANSACTIONS);
+        let result = bank.select_connection(serial).post_message(message).await;
+        let settled_count =
+            (result.as_ref()).map_or(0, |report| report.matches("<TxSts>ACSC<").count());
+        self.check_report(result);
+        self.statistics.lock().bulk_settled_count += settled_count;
+    }
+
+    async fn book_credits(self: Arc<Self>, bank: Arc<Bank>, mut cursor: String) -> Result<()> {
+        let connection = bank.connections.last().expect("a bank has a connection");
+        loop {
+            let query = format!("cursor={cursor}&wait_s=10&stream=ordinary");
+            let (started_at, page) = (Instant::now(), connection.get_messages(&query).await?);
+            let booking_s = page.messages.len() as f64 / self.options.booking_rate as f64;
+            sleep_until(started_at + Duration::from_secs_f64(booking_s)).await;
+            self.statistics.lock().bulk_booked_count += page.messages.len();
+            cursor = page.next_cursor;
         }
     }
 
@@ -291,14 +334,16 @@ pub async fn run_load(options: GatewayOptions) -> Result<Value> {
     let path = options.dir.join("gateways.json");
     let text = read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let endpoints: Vec<GatewayEndpoint> = serde_json::from_str(&text)?;
+    let bank_count = if options.bulk_thousands > 0 { 3 } else { 2 };
     ensure!(
-        endpoints.len() >= 2,
-        "the devnet has {} gateways, expected at least 2",
+        endpoints.len() >= bank_count,
+        "the devnet has {} gateways, expected at least {bank_count}",
         endpoints.len()
     );
-    let banks =
-        try_join_all([0, 1].map(|index| Bank::open_connections(&options, &endpoints, index)))
-            .await?;
+    let banks = try_join_all(
+        (0..bank_count).map(|index| Bank::open_connections(&options, &endpoints, index)),
+    )
+    .await?;
     let cursor = banks[0].connections[0]
         .get_messages("cursor=latest")
         .await?
@@ -327,12 +372,22 @@ pub async fn run_load(options: GatewayOptions) -> Result<Value> {
                 .map(|()| vec![(false, 0); (rate * (warmup + duration).as_secs()) as usize]),
             settled_count: 0,
             failure_counts: HashMap::default(),
+            bulk_settled_count: 0,
+            bulk_booked_count: 0,
         }),
         started_at: Instant::now(),
         options,
     });
     let (mut readers, mut senders) = (JoinSet::new(), JoinSet::new());
-    for bank in &banks {
+    if let [_, creditor, debtor] = &banks[..] {
+        readers.spawn(run.clone().book_credits(creditor.clone(), cursor.clone()));
+        let (run, bank) = (run.clone(), debtor.clone());
+        senders.spawn(async move {
+            let send_message = |serial, _| run.clone().send_bulk_message(bank.clone(), serial);
+            (run.run_schedule(run.options.bulk_thousands, send_message)).await
+        });
+    }
+    for bank in &banks[..2] {
         for partition in 0..run.options.partitions {
             readers.spawn(
                 run.clone()
@@ -375,6 +430,8 @@ pub async fn run_load(options: GatewayOptions) -> Result<Value> {
         "library": library,
         "gateway_cores": core_count?,
         "gateway_peak_mib": banks[0].read_usage()?.1 >> 10,
+        "bulk_settled_count": statistics.bulk_settled_count,
+        "bulk_booked_count": statistics.bulk_booked_count,
         "failure_counts": statistics.failure_counts,
         "violation_count": violation_count,
     }))

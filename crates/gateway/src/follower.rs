@@ -1,18 +1,23 @@
 //! Follows the head of the bank's feed: it ends the waits of instant payments, and caches the hub's messages.
+//!
+//! The follower decrypts nothing. It passes each entry to the writer of its stream, and never waits for a writer.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
-use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 use vatrena_client::FeedPage;
-use vatrena_payments::Delivery;
+use vatrena_payments::{Delivery, Stream};
 use vatrena_sender::Answer;
 use vatrena_types::{
-    AccountId, FeedSubject, Height, ReasonCode, ReservationKey, SavedCursor, SettlementReceipt,
+    AccountId, FeedCursor, FeedSubject, Height, ReasonCode, ReservationKey, SavedCursor,
+    SettlementReceipt,
 };
 
 use crate::Gateway;
@@ -21,13 +26,48 @@ use crate::recent_messages::Entry;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_ENTRY_AGE_MS: u64 = 2_000;
-const MAX_QUEUED_PAGES: usize = 4;
+/// Of each stream's queue. The largest page takes 13 MiB.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// The proof and the decoded fields of an entry.
+const ENTRY_OVERHEAD_BYTES: usize = 512;
 /// One task writes the messages of this many entries.
 const TASK_ENTRY_COUNT: usize = 32;
 
-/// Returns `None` if a task was cancelled, as all are when the runtime shuts down.
-async fn join_tasks<T>(tasks: Vec<JoinHandle<T>>) -> Option<Vec<T>> {
-    match try_join_all(tasks).await {
+/// The entries of one stream in a page.
+struct PagePart {
+    range: Range<FeedCursor>,
+    receipts: Vec<SettlementReceipt>,
+    /// Whether the page ends near the head of the log.
+    is_current: bool,
+}
+
+/// The parts that await the writer of one stream.
+struct WriterQueue {
+    parts: mpsc::UnboundedSender<(PagePart, OwnedSemaphorePermit)>,
+    free_bytes: Arc<Semaphore>,
+}
+
+impl WriterQueue {
+    /// Returns `false` if the queue is full. Each receipt keeps the buffer of its whole page, which has `page_bytes`.
+    fn try_push_part(&self, part: PagePart, page_bytes: usize) -> bool {
+        let size_bytes = ENTRY_OVERHEAD_BYTES
+            + if part.receipts.is_empty() {
+                0
+            } else {
+                page_bytes
+            };
+        let permit = (self.free_bytes.clone()).try_acquire_many_owned(size_bytes as u32);
+        permit.is_ok_and(|permit| self.parts.send((part, permit)).is_ok())
+    }
+}
+
+/// Returns the results of `tasks`, of which `max_count` run at a time. Returns `None` if a task was cancelled, as all
+/// are when the runtime shuts down.
+async fn join_tasks<T>(
+    tasks: impl Iterator<Item = JoinHandle<T>>,
+    max_count: usize,
+) -> Option<Vec<T>> {
+    match stream::iter(tasks).buffered(max_count).try_collect().await {
         Ok(results) => Some(results),
         Err(error) if error.is_cancelled() => None,
         Err(error) => std::panic::resume_unwind(error.into_panic()),
@@ -40,27 +80,33 @@ impl Gateway {
         _ = self.accounts.subscribe().wait_for(Option::is_some).await;
         let cursor = SavedCursor::from_height(Height(self.bank.client.get_high_water_mark() + 1));
         self.recent_messages.start_at(*cursor);
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED_PAGES);
-        let writer = tokio::spawn(self.clone().cache_pages(receiver));
+        let mut writers = JoinSet::new();
+        let queues = Stream::ALL.map(|stream| {
+            let (parts, receiver) = mpsc::unbounded_channel();
+            writers.spawn(self.clone().write_messages(stream, receiver));
+            let free_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+            WriterQueue { parts, free_bytes }
+        });
+        tokio::select! {
+            result = self.read_pages(cursor, &queues) => result,
+            Some(result) = writers.join_next() => Ok(result?),
+        }
+    }
+
+    async fn read_pages(&self, cursor: SavedCursor, queues: &[WriterQueue]) -> Result<()> {
         // The deliveries of instant payments must not wait behind the lookups of status requests.
         let mut reader = (self.bank.client.clone_with_read_queue())
             .read_feed(FeedSubject::Member(self.member), cursor)
             .without_signature_checks()
-            .with_expansion_limit();
+            .without_decryption();
         // The first page makes the gateway ready, so it must not wait for an entry.
-        let mut result = reader.read_page().await;
+        let (mut start, mut result) = (*cursor, reader.read_page().await);
         loop {
             match result {
                 Ok(page) => {
                     self.check_decryption_key()?;
-                    self.sender.record_feed_entries(&page.entries);
-                    self.open_payments.record_entries(
-                        self.create_agent(&self.get_known_snapshot()),
-                        &page.entries,
-                    );
-                    if sender.send(page).await.is_err() {
-                        return Ok(writer.await?);
-                    }
+                    let range = std::mem::replace(&mut start, *page.next_cursor)..start;
+                    self.distribute_page(page, range, queues);
                 }
                 Err(error) => {
                     tracing::warn!("cannot read the bank's feed: {error}");
@@ -71,50 +117,78 @@ impl Gateway {
         }
     }
 
+    fn distribute_page(&self, page: FeedPage, range: Range<FeedCursor>, queues: &[WriterQueue]) {
+        let snapshot = self.get_known_snapshot();
+        let agent = self.create_agent(&snapshot);
+        self.sender.record_feed_entries(&page.entries);
+        self.open_payments.record_entries(agent, &page.entries);
+        // Under load, the client has always verified a later block by the time that a page arrives.
+        let is_recent = |entry: &SettlementReceipt| {
+            (agent.now_ms).saturating_sub(entry.proof.header.timestamp_ms) < MAX_ENTRY_AGE_MS
+        };
+        let is_current = page.is_at_head() || page.entries.last().is_some_and(is_recent);
+        let (mut stream_receipts, mut page_bytes) = (Stream::ALL.map(|_| Vec::new()), 0);
+        for receipt in page.entries {
+            page_bytes += ENTRY_OVERHEAD_BYTES + receipt.transaction.get_bytes().len();
+            if let Some(stream) = agent.select_stream(&receipt) {
+                stream_receipts[stream as usize].push(receipt);
+            }
+        }
+        for (stream, receipts) in Stream::ALL.into_iter().zip(stream_receipts) {
+            let part = PagePart {
+                range: range.clone(),
+                receipts,
+                is_current,
+            };
+            if !queues[stream as usize].try_push_part(part, page_bytes) {
+                self.metrics.count_skipped_page(stream);
+            }
+        }
+    }
+
     fn get_known_snapshot(&self) -> Arc<AccountSnapshot> {
         self.get_snapshot()
             .expect("the follower starts after the first snapshot")
     }
 
-    async fn cache_pages(self: Arc<Self>, mut pages: mpsc::Receiver<FeedPage>) {
-        while let Some(page) = pages.recv().await {
-            // Under load, the client has always verified a later block by the time that a page arrives.
-            let now_ms = self.bank.client.get_ledger_time_ms();
-            let is_recent = |entry: &SettlementReceipt| {
-                now_ms.saturating_sub(entry.proof.header.timestamp_ms) < MAX_ENTRY_AGE_MS
-            };
-            let (end, is_current) = (
-                *page.next_cursor,
-                page.is_at_head() || page.entries.last().is_some_and(is_recent),
-            );
-            let snapshot = self.get_known_snapshot();
-            let mut receipts = page.entries.into_iter().peekable();
-            let mut tasks = Vec::new();
-            while receipts.peek().is_some() {
+    async fn write_messages(
+        self: Arc<Self>,
+        stream: Stream,
+        mut parts: mpsc::UnboundedReceiver<(PagePart, OwnedSemaphorePermit)>,
+    ) {
+        // The runtime has no priorities, so ordinary messages leave half of its threads to the other tasks.
+        let max_task_count = match stream {
+            Stream::Instant => usize::MAX,
+            Stream::Ordinary => Handle::current().metrics().num_workers().div_ceil(2),
+        };
+        while let Some((part, _permit)) = parts.recv().await {
+            let (snapshot, mut receipts) = (self.get_known_snapshot(), part.receipts.into_iter());
+            let tasks = std::iter::from_fn(|| {
                 let group = Vec::from_iter(receipts.by_ref().take(TASK_ENTRY_COUNT));
                 let (gateway, snapshot) = (self.clone(), snapshot.clone());
-                tasks.push(tokio::spawn(async move {
-                    Vec::from_iter(
-                        group
-                            .iter()
-                            .filter_map(|receipt| gateway.process_entry(receipt, &snapshot)),
-                    )
-                }));
-            }
-            let Some(groups) = join_tasks(tasks).await else {
+                let process_entry =
+                    move |receipt| gateway.process_entry(&receipt, stream, &snapshot);
+                (!group.is_empty()).then(|| {
+                    tokio::spawn(async {
+                        Vec::from_iter(group.into_iter().filter_map(process_entry))
+                    })
+                })
+            });
+            let Some(groups) = join_tasks(tasks, max_task_count).await else {
                 return;
             };
-            let entries = groups.into_iter().flatten();
-            self.recent_messages
-                .append_entries(entries.collect(), end, is_current);
+            let entries = groups.into_iter().flatten().collect();
+            (self.recent_messages).append_entries((stream, part.range), entries, part.is_current);
         }
     }
 
     fn process_entry(
         self: &Arc<Self>,
         receipt: &SettlementReceipt,
+        stream: Stream,
         snapshot: &Arc<AccountSnapshot>,
     ) -> Option<Entry> {
+        self.bank.client.get_group().decrypt_entry(receipt);
         let Delivery {
             messages,
             payload_error,
@@ -134,7 +208,7 @@ impl Gateway {
         for message in &messages {
             self.metrics.count_incoming(message.message_type);
         }
-        Entry::new(receipt, &messages)
+        Entry::new(receipt, stream, &messages)
     }
 
     /// If this fails, the reservation expires.
@@ -180,7 +254,7 @@ mod tests {
         let task = tokio::spawn(std::future::pending());
         task.abort();
         assert_eq!(
-            join_tasks(vec![tokio::spawn(async { 1 }), task]).await,
+            join_tasks([tokio::spawn(async { 1 }), task].into_iter(), 2).await,
             None
         );
     }

@@ -43,6 +43,8 @@ pub struct IncomingMessage {
     #[serde(rename = "type")]
     pub message_type: String,
     pub is_instant: bool,
+    pub is_reduced: bool,
+    pub sender_message_id: Option<String>,
     pub xml: String,
 }
 
@@ -149,6 +151,26 @@ pub struct ExamplePayment<'a> {
 }
 
 impl ExamplePayment<'_> {
+    /// Returns a message with `count` such payments, whose indexes replace the `#` in `transaction_id`.
+    pub fn format_bulk_message(&self, count: u64) -> String {
+        let message = self.format_message();
+        let (header, rest) = message
+            .split_once("<CdtTrfTxInf>")
+            .expect("it has a transaction");
+        let (content, end) = rest
+            .split_once("</CdtTrfTxInf>")
+            .expect("it has a transaction");
+        let header =
+            (header.replace('#', "")).replace("<NbOfTxs>1<", &format!("<NbOfTxs>{count}<"));
+        let transactions = (0..count).map(|index| {
+            format!(
+                "<CdtTrfTxInf>{}</CdtTrfTxInf>",
+                content.replace('#', &index.to_string())
+            )
+        });
+        header + &String::from_iter(transactions) + end
+    }
+
     pub fn format_message(&self) -> String {
         let Self {
             transaction_id,

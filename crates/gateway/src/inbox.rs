@@ -11,11 +11,12 @@ use tokio::task::consume_budget;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vatrena_client::FeedReader;
 use vatrena_payment_file::quote_cell;
+use vatrena_payments::{Stream, StreamSet};
 use vatrena_types::{FeedCursor, FeedPartition, FeedSubject, SavedCursor, SettlementReceipt};
 
 use crate::Gateway;
 use crate::error::HttpError;
-use crate::recent_messages::{Entry, Page, RecentMessages};
+use crate::recent_messages::{Entry, Filter, Page, RecentMessages};
 
 const MAX_WAIT_S: u64 = 60;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -33,7 +34,7 @@ pub struct InboxQuery {
     /// `None` stands for `latest`.
     cursor: Option<SavedCursor>,
     wait_s: u64,
-    partition: FeedPartition,
+    pub(crate) filter: Filter,
 }
 
 impl InboxQuery {
@@ -42,7 +43,10 @@ impl InboxQuery {
         let mut query = Self {
             cursor: Some(SavedCursor::default()),
             wait_s: 0,
-            partition: FeedPartition::default(),
+            filter: Filter {
+                streams: StreamSet::from_iter([Stream::Instant, Stream::Ordinary]),
+                partition: FeedPartition::default(),
+            },
         };
         let mut names = Vec::new();
         for (name, value) in url::form_urlencoded::parse(text.as_bytes()) {
@@ -66,12 +70,15 @@ impl InboxQuery {
                         .context("expected a next_cursor, or latest")?,
                 )
             }
-            "partition" => self.partition = value.parse()?,
+            "partition" => self.filter.partition = value.parse()?,
+            "stream" => {
+                self.filter.streams = value.split(',').map(str::parse).collect::<Result<_>>()?
+            }
             "wait_s" => {
                 let wait_s = value.parse().ok().filter(|&wait_s| wait_s <= MAX_WAIT_S);
                 self.wait_s = wait_s.with_context(|| format!("expected 0 to {MAX_WAIT_S}"))?;
             }
-            _ => bail!("expected only cursor, wait_s and partition"),
+            _ => bail!("expected only cursor, wait_s, stream and partition"),
         }
         Ok(())
     }
@@ -80,7 +87,7 @@ impl InboxQuery {
 /// Reads the log for a client whose cursor is not in the cache.
 struct LogReader {
     feed: FeedReader,
-    partition: FeedPartition,
+    filter: Filter,
     /// The entries from `cursor` up to the cursor of `feed`.
     receipts: VecDeque<SettlementReceipt>,
     cursor: FeedCursor,
@@ -105,26 +112,21 @@ impl Default for ReaderPool {
 }
 
 impl ReaderPool {
-    fn take_reader(&self, cursor: FeedCursor, partition: FeedPartition) -> Option<LogReader> {
+    fn take_reader(&self, cursor: FeedCursor, filter: Filter) -> Option<LogReader> {
         let mut readers = self.idle_readers.lock();
         let index = readers
             .iter()
-            .position(|reader| (reader.cursor, reader.partition) == (cursor, partition))?;
+            .position(|reader| (reader.cursor, reader.filter) == (cursor, filter))?;
         readers.remove(index)
     }
 
     /// Like [`RecentMessages::extend_page`], and closes the reader that it overtakes. A client that alternates between
     /// the cache and the log would otherwise leave a reader with a whole page at each turn.
-    fn extend_from_cache(
-        &self,
-        cache: &RecentMessages,
-        page: &mut Page,
-        partition: FeedPartition,
-    ) -> bool {
+    fn extend_from_cache(&self, cache: &RecentMessages, page: &mut Page, filter: Filter) -> bool {
         let start = page.next_cursor;
-        let is_cached = cache.extend_page(page, partition);
+        let is_cached = cache.extend_page(page, filter);
         if page.next_cursor != start {
-            drop(self.take_reader(start, partition));
+            drop(self.take_reader(start, filter));
         }
         is_cached
     }
@@ -169,17 +171,18 @@ impl Gateway {
         loop {
             changes.mark_unchanged();
             let is_cached =
-                (self.readers).extend_from_cache(&self.recent_messages, &mut page, query.partition);
+                (self.readers).extend_from_cache(&self.recent_messages, &mut page, query.filter);
             let must_answer = Instant::now() >= deadline || *is_stopping.borrow_and_update();
             let is_cache_current = || {
-                self.recent_messages
-                    .get_current_time()
-                    .is_some_and(|time| time.elapsed() < MAX_CACHE_AGE)
+                query.filter.streams.iter().all(|stream| {
+                    let time = self.recent_messages.get_current_time(stream);
+                    time.is_some_and(|time| time.elapsed() < MAX_CACHE_AGE)
+                })
             };
             // The cache may lack what has just settled, which a request that does not wait must include.
             let needs_log = !is_cached || must_answer && (query.wait_s == 0 || !is_cache_current());
             let has_more = match needs_log && page.is_empty() {
-                true => !self.extend_from_log(&mut page, query.partition).await?,
+                true => !self.extend_from_log(&mut page, query.filter).await?,
                 false => page.is_full(),
             };
             if !page.is_empty()
@@ -200,9 +203,13 @@ impl Gateway {
     async fn resolve_cursor(&self, cursor: Option<SavedCursor>) -> Result<FeedCursor, HttpError> {
         let cursor = cursor.map(|cursor| self.get_genesis().restore_cursor(cursor));
         let cursor = cursor.transpose().map_err(HttpError::create_invalid)?;
-        if let Some(cursor) =
-            cursor.filter(|&cursor| cursor <= self.recent_messages.get_end().unwrap_or_default())
-        {
+        if let Some(cursor) = cursor.filter(|&cursor| {
+            cursor
+                <= self
+                    .recent_messages
+                    .get_end(Stream::Instant)
+                    .unwrap_or_default()
+        }) {
             return Ok(cursor);
         }
         let latest = *limit_duration(self.bank.client.get_latest_cursor()).await??;
@@ -215,28 +222,24 @@ impl Gateway {
     }
 
     /// Continues `page` by at most one page of the log. Returns whether it has reached the head.
-    async fn extend_from_log(
-        &self,
-        page: &mut Page,
-        partition: FeedPartition,
-    ) -> Result<bool, HttpError> {
+    async fn extend_from_log(&self, page: &mut Page, filter: Filter) -> Result<bool, HttpError> {
         let snapshot = self.get_snapshot()?;
         let _permit = limit_duration(self.readers.active_readers.acquire()).await?;
         let cursor = page.next_cursor;
         let mut reader = self
             .readers
-            .take_reader(cursor, partition)
+            .take_reader(cursor, filter)
             .unwrap_or_else(|| LogReader {
                 feed: self
                     .bank
                     .client
                     .read_feed(
-                        FeedSubject::from_partition(self.member, partition),
+                        FeedSubject::from_partition(self.member, filter.partition),
                         self.get_genesis().save_cursor(cursor),
                     )
                     .without_signature_checks()
-                    .with_expansion_limit(),
-                partition,
+                    .without_decryption(),
+                filter,
                 receipts: VecDeque::new(),
                 cursor,
                 used_at: Instant::now(),
@@ -252,14 +255,15 @@ impl Gateway {
         while !page.is_full()
             && let Some(receipt) = reader.receipts.pop_front()
         {
-            if let Some(entry) = Entry::new(
-                &receipt,
-                &self
-                    .create_agent(&snapshot)
-                    .deliver_entry(&receipt)
-                    .messages,
-            ) {
-                page.add_entry(entry);
+            let agent = self.create_agent(&snapshot);
+            if let Some(stream) = agent.select_stream(&receipt)
+                && filter.streams.contains(stream)
+            {
+                self.bank.client.get_group().decrypt_entry(&receipt);
+                let messages = agent.deliver_entry(&receipt).messages;
+                if let Some(entry) = Entry::new(&receipt, stream, &messages) {
+                    page.add_entry(entry);
+                }
             }
             consume_budget().await;
         }
@@ -299,23 +303,22 @@ mod tests {
         let genesis = TestNetwork::new(1).genesis;
         let client = ClientGroup::new(&genesis).create_client(Default::default());
         let (pool, cache) = (ReaderPool::default(), RecentMessages::default());
-        let (cursor, partition) = (FeedCursor::from_height(Height(5)), FeedPartition::default());
+        let cursor = FeedCursor::from_height(Height(5));
+        let filter = InboxQuery::parse("stream=instant").unwrap().filter;
         let subject = FeedSubject::Member(ValidatorIndex(0));
         pool.store_reader(LogReader {
             feed: client.read_feed(subject, genesis.save_cursor(cursor)),
-            partition,
+            filter,
             receipts: VecDeque::new(),
             cursor,
             used_at: Instant::now(),
         });
         cache.start_at(FeedCursor::from_height(Height(1)));
         for (end_height, expected_reader_count) in [(5, 1), (6, 0)] {
-            cache.append_entries(
-                Vec::new(),
-                FeedCursor::from_height(Height(end_height)),
-                true,
-            );
-            assert!(pool.extend_from_cache(&cache, &mut Page::new(cursor), partition));
+            let range = cache.get_end(Stream::Instant).unwrap()
+                ..FeedCursor::from_height(Height(end_height));
+            cache.append_entries((Stream::Instant, range), Vec::new(), true);
+            assert!(pool.extend_from_cache(&cache, &mut Page::new(cursor), filter));
             assert_eq!(pool.idle_readers.lock().len(), expected_reader_count);
         }
     }

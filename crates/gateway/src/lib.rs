@@ -14,7 +14,7 @@ pub mod hub_client;
 mod inbox;
 mod metrics;
 mod open_payments;
-mod recent_messages;
+pub mod recent_messages;
 mod routes;
 mod server;
 mod submission;

@@ -10,6 +10,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use vatrena_payment_file::{MessageType, TransferStatus};
+use vatrena_payments::Stream;
 use vatrena_types::{Account, Currency};
 
 type Labels<const N: usize> = [(&'static str, &'static str); N];
@@ -25,6 +26,7 @@ pub struct Metrics {
     transactions: Family<Labels<2>, Counter>,
     late_answers: Counter,
     incoming_messages: Family<Labels<1>, Counter>,
+    skipped_pages: Family<Labels<1>, Counter>,
     pub unreadable_payloads: Counter,
     pub connections: Gauge,
     failed_handshakes: Family<Labels<1>, Counter>,
@@ -43,6 +45,7 @@ impl Metrics {
             transactions: Family::default(),
             late_answers: Counter::default(),
             incoming_messages: Family::default(),
+            skipped_pages: Family::default(),
             unreadable_payloads: Counter::default(),
             connections: Gauge::default(),
             failed_handshakes: Family::default(),
@@ -88,6 +91,11 @@ impl Metrics {
             "incoming_messages",
             "The messages for the hub that the feed has yielded since the start",
             metrics.incoming_messages.clone(),
+        );
+        registry.register(
+            "skipped_pages",
+            "The pages of the feed whose messages were not cached, because the queue of their stream was full",
+            metrics.skipped_pages.clone(),
         );
         registry.register(
             "unreadable_payloads",
@@ -176,6 +184,13 @@ impl Metrics {
         self.incoming_messages
             .get_or_create(&[("type", message_type.get_name())])
             .inc();
+    }
+
+    pub fn count_skipped_page(&self, stream: Stream) {
+        (self
+            .skipped_pages
+            .get_or_create(&[("stream", stream.get_name())]))
+        .inc();
     }
 
     pub fn format_text(&self, is_ready: bool) -> String {

@@ -1,15 +1,18 @@
 //! The latest messages for the hub, so that each is verified and written once, however many clients read it.
+//!
+//! Each stream has its own range and budget, so ordinary messages neither delay nor evict instant ones.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
+use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use vatrena_payment_file::MessageType;
-use vatrena_payments::OutgoingMessage;
+use vatrena_payments::{OutgoingMessage, Stream, StreamSet};
 use vatrena_types::{FeedCursor, FeedPartition, Genesis, PartitionKey, SettlementReceipt};
 
-const MAX_CACHED_BYTES: usize = 32 << 20;
+const MAX_STREAM_BYTES: usize = 32 << 20;
 /// Writing a larger entry takes several times its size besides, so it counts fourfold toward the cache.
 const LARGE_ENTRY_BYTES: usize = 8 << 10;
 const MAX_PAGE_ENTRIES: usize = 2_000;
@@ -24,30 +27,43 @@ pub struct Entry {
     json: Bytes,
 }
 
+#[derive(Serialize)]
+struct MessageObject<'a> {
+    #[serde(rename = "type")]
+    message_type: &'a str,
+    is_instant: bool,
+    is_reduced: bool,
+    sender_message_id: Option<&'a str>,
+    xml: &'a str,
+}
+
+/// The entries that a client reads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Filter {
+    /// Never empty.
+    pub streams: StreamSet,
+    pub partition: FeedPartition,
+}
+
 impl Entry {
     /// Returns `None` if there are no `messages`.
-    pub fn new(receipt: &SettlementReceipt, messages: &[OutgoingMessage]) -> Option<Self> {
+    pub fn new(
+        receipt: &SettlementReceipt,
+        stream: Stream,
+        messages: &[OutgoingMessage],
+    ) -> Option<Self> {
         let mut json =
-            Vec::with_capacity(messages.iter().map(|message| message.xml.len() + 64).sum());
+            Vec::with_capacity(messages.iter().map(|message| message.xml.len() + 192).sum());
         for message in messages {
-            let separator = if json.is_empty() { "" } else { "," };
-            for part in [
-                separator,
-                r#"{"type":""#,
-                message.message_type.get_name(),
-                if receipt.transaction.is_instant_payment()
-                    || message.message_type == MessageType::StatusReport
-                {
-                    r#"","is_instant":true"#
-                } else {
-                    r#"","is_instant":false"#
-                },
-                r#","xml":"#,
-            ] {
-                json.extend(part.as_bytes());
-            }
-            serde_json::to_writer(&mut json, &message.xml).expect("a vector accepts every write");
-            json.push(b'}');
+            json.extend((!json.is_empty()).then_some(b','));
+            let object = MessageObject {
+                message_type: message.message_type.get_name(),
+                is_instant: stream == Stream::Instant,
+                is_reduced: message.is_reduced,
+                sender_message_id: message.sender_message_id.as_deref(),
+                xml: &message.xml,
+            };
+            serde_json::to_writer(&mut json, &object).expect("a vector accepts every write");
         }
         (!json.is_empty()).then(|| Self {
             position: receipt.get_position(),
@@ -66,7 +82,7 @@ impl Entry {
     }
 }
 
-/// All entries of a partition from some cursor up to `next_cursor`.
+/// All entries of a [`Filter`] from some cursor up to `next_cursor`.
 pub struct Page {
     entries: Vec<Bytes>,
     size_bytes: usize,
@@ -114,11 +130,9 @@ impl Page {
     }
 }
 
+/// Has every entry of one stream from `start` up to `end`.
 #[derive(Default)]
-pub struct RecentMessages(watch::Sender<Option<Range>>);
-
-/// Has every entry from `start` up to `end`.
-pub struct Range {
+struct StreamCache {
     start: FeedCursor,
     end: FeedCursor,
     entries: VecDeque<Entry>,
@@ -127,69 +141,107 @@ pub struct Range {
     current_at: Option<Instant>,
 }
 
+/// One for each of [`Stream::ALL`].
+pub struct Caches([StreamCache; Stream::ALL.len()]);
+
+pub struct RecentMessages {
+    caches: watch::Sender<Option<Caches>>,
+    max_stream_bytes: usize,
+}
+
+impl Default for RecentMessages {
+    fn default() -> Self {
+        Self::with_budget(MAX_STREAM_BYTES)
+    }
+}
+
 impl RecentMessages {
-    pub fn start_at(&self, cursor: FeedCursor) {
-        self.0.send_replace(Some(Range {
-            start: cursor,
-            end: cursor,
-            entries: VecDeque::new(),
-            size_bytes: 0,
-            current_at: None,
-        }));
+    pub fn with_budget(max_stream_bytes: usize) -> Self {
+        Self {
+            caches: watch::Sender::default(),
+            max_stream_bytes,
+        }
     }
 
-    /// Appends all `entries` up to `end`.
-    pub fn append_entries(&self, entries: Vec<Entry>, end: FeedCursor, is_current: bool) {
-        self.0.send_modify(|range| {
-            let range = range.as_mut().expect("the range has a start");
-            range.size_bytes += entries.iter().map(Entry::count_cached_bytes).sum::<usize>();
-            range.entries.extend(entries);
-            range.end = end;
-            range.current_at = is_current.then(Instant::now).or(range.current_at);
-            while range.size_bytes > MAX_CACHED_BYTES
-                && let Some(entry) = range.entries.pop_front()
+    pub fn start_at(&self, cursor: FeedCursor) {
+        let create_cache = |_| StreamCache {
+            start: cursor,
+            end: cursor,
+            ..StreamCache::default()
+        };
+        (self.caches).send_replace(Some(Caches(Stream::ALL.map(create_cache))));
+    }
+
+    /// Appends `entries`, which are all of `stream` in `range`. After a gap, the earlier ones are only in the log.
+    pub fn append_entries(
+        &self,
+        (stream, range): (Stream, Range<FeedCursor>),
+        entries: Vec<Entry>,
+        is_current: bool,
+    ) {
+        self.caches.send_modify(|caches| {
+            let cache = &mut caches.as_mut().expect("the caches have a start").0[stream as usize];
+            if cache.end != range.start {
+                cache.entries.clear();
+                (cache.start, cache.size_bytes) = (range.start, 0);
+            }
+            cache.size_bytes += entries.iter().map(Entry::count_cached_bytes).sum::<usize>();
+            cache.entries.extend(entries);
+            cache.end = range.end;
+            cache.current_at = is_current.then(Instant::now).or(cache.current_at);
+            while cache.size_bytes > self.max_stream_bytes
+                && let Some(entry) = cache.entries.pop_front()
             {
-                range.size_bytes -= entry.count_cached_bytes();
-                range.start = entry.position.get_successor();
+                cache.size_bytes -= entry.count_cached_bytes();
+                cache.start = entry.position.get_successor();
             }
         });
     }
 
-    pub fn subscribe_changes(&self) -> watch::Receiver<Option<Range>> {
-        self.0.subscribe()
+    pub fn subscribe_changes(&self) -> watch::Receiver<Option<Caches>> {
+        self.caches.subscribe()
     }
 
-    pub fn get_end(&self) -> Option<FeedCursor> {
-        Some(self.0.borrow().as_ref()?.end)
+    pub fn get_end(&self, stream: Stream) -> Option<FeedCursor> {
+        Some(self.caches.borrow().as_ref()?.0[stream as usize].end)
     }
 
-    pub fn get_current_time(&self) -> Option<Instant> {
-        self.0.borrow().as_ref()?.current_at
+    /// Returns when `stream` was last near the head of the log.
+    pub fn get_current_time(&self, stream: Stream) -> Option<Instant> {
+        self.caches.borrow().as_ref()?.0[stream as usize].current_at
     }
 
     /// Continues `page` as far as possible. Returns `false` if its next entries are not cached.
-    pub fn extend_page(&self, page: &mut Page, partition: FeedPartition) -> bool {
-        let range = self.0.borrow();
-        let Some(range) = range
-            .as_ref()
-            .filter(|range| range.start <= page.next_cursor)
-        else {
+    pub fn extend_page(&self, page: &mut Page, filter: Filter) -> bool {
+        let (caches, cursor) = (self.caches.borrow(), page.next_cursor);
+        let Some(Caches(caches)) = &*caches else {
             return false;
         };
-        let first_index = range
-            .entries
-            .partition_point(|entry| entry.position < page.next_cursor);
-        for entry in range
-            .entries
-            .range(first_index..)
-            .filter(|entry| partition.contains_key(entry.partition_key))
+        let caches = filter.streams.iter().map(|stream| &caches[stream as usize]);
+        let Some(end) = caches.clone().map(|cache| cache.end).min() else {
+            return false;
+        };
+        if caches.clone().any(|cache| cache.start > cursor) {
+            return false;
+        }
+        let mut queues = Vec::from_iter(caches.map(|StreamCache { entries, .. }| {
+            let first_index = entries.partition_point(|entry| entry.position < cursor);
+            (entries
+                .range(first_index..)
+                .take_while(|entry| entry.position < end))
+            .filter(|entry| filter.partition.contains_key(entry.partition_key))
+            .peekable()
+        }));
+        while let Some((_, queue)) = (queues.iter_mut())
+            .filter_map(|queue| Some((queue.peek()?.position, queue)))
+            .min_by_key(|(position, _)| *position)
         {
-            page.add_entry(entry.clone());
+            page.add_entry(queue.next().expect("it was peeked").clone());
             if page.is_full() {
                 return true;
             }
         }
-        page.next_cursor = page.next_cursor.max(range.end);
+        page.next_cursor = page.next_cursor.max(end);
         true
     }
 }
@@ -203,26 +255,38 @@ mod tests {
     #[test]
     fn pages_continue_without_a_gap_and_an_evicted_cursor_is_not_served() {
         let create_cursor = |height| FeedCursor::from_height(Height(height));
-        let json = Bytes::from(vec![b'0'; MAX_CACHED_BYTES / 64 / 4]);
+        let json = Bytes::from(vec![b'0'; MAX_STREAM_BYTES / 64 / 4]);
         let create_entry = |height| Entry {
             position: create_cursor(height),
-            partition_key: PartitionKey(height as u16),
+            partition_key: PartitionKey((height / 2) as u16),
             json: json.clone(),
         };
-        let messages = RecentMessages::default();
-        messages.start_at(create_cursor(1));
-        messages.append_entries(
-            (1..=70).map(create_entry).collect(),
-            create_cursor(80),
-            true,
+        let create_filter = |streams: &[Stream], partition: &str| Filter {
+            streams: streams.iter().copied().collect(),
+            partition: partition.parse().unwrap(),
+        };
+        let (messages, range) = (
+            RecentMessages::default(),
+            create_cursor(1)..create_cursor(160),
         );
-        assert!(!messages.extend_page(&mut Page::new(create_cursor(6)), FeedPartition::default()));
-        let (mut cursor, mut entry_count) = (create_cursor(7), 0);
-        while cursor < create_cursor(80) {
+        messages.start_at(range.start);
+        for (stream, heights) in [(Stream::Ordinary, 2..142), (Stream::Instant, 1..41)] {
+            let entries = heights.step_by(2).map(create_entry).collect();
+            messages.append_entries((stream, range.clone()), entries, true);
+        }
+        let is_cached = |streams| {
+            messages.extend_page(
+                &mut Page::new(create_cursor(12)),
+                create_filter(streams, "0/1"),
+            )
+        };
+        assert!(is_cached(&[Stream::Instant]) && !is_cached(&Stream::ALL));
+        let (mut cursor, mut entry_count) = (create_cursor(13), 0);
+        while cursor < range.end {
             let mut page = Page::new(cursor);
-            assert!(messages.extend_page(&mut page, "1/2".parse().unwrap()));
+            assert!(messages.extend_page(&mut page, create_filter(&Stream::ALL, "1/2")));
             (cursor, entry_count) = (page.next_cursor, entry_count + page.entries.len());
         }
-        assert_eq!(entry_count, 32);
+        assert_eq!(entry_count, 32 + 7);
     }
 }

@@ -12,6 +12,7 @@ use hyper::{Method, Request, Response, StatusCode};
 use mime::Mime;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
+use vatrena_payments::Stream;
 
 use crate::error::HttpError;
 use crate::{Gateway, InboxQuery};
@@ -90,7 +91,7 @@ impl Gateway {
             &format!("the gateway cannot sign for {account}; see its log")
         } else if !self
             .recent_messages
-            .get_current_time()
+            .get_current_time(Stream::Instant)
             .is_some_and(is_recent)
         {
             "the bank's feed is behind"

@@ -12,7 +12,7 @@ use vatrena_payment_file::{
 };
 use vatrena_payments::{
     Agent, FileOptions, Finding, Inquiry, Network, Payment, Plan, PlannedAnswer, PlannedRow,
-    Report, StoredPayment,
+    Report, StoredPayment, Stream,
 };
 use vatrena_sender::Answer;
 use vatrena_types::{AccountId, Claim, SettlementReceipt};
@@ -99,7 +99,7 @@ impl Gateway {
             && let count @ 1.. = transfers
                 .filter(|transfer| transfer.instant.is_some())
                 .count()
-            && let Some(feed_end) = self.recent_messages.get_end()
+            && let Some(feed_end) = self.recent_messages.get_end(Stream::Instant)
         {
             let timeout_ms = self.get_genesis().get_rules().get_instant_timeout_ms();
             let heights = (self.sender.get_settled_height(), feed_end);

@@ -257,6 +257,16 @@ impl Document {
         Ok(document)
     }
 
+    /// Replaces the `MsgId`, or the id of the assignment, and returns the previous one.
+    pub fn replace_message_id(&mut self, id: &str) -> Option<String> {
+        let path = match self.message_type.get_transaction_names() {
+            (Some(_), _) => "Assgnmt/Id",
+            (None, _) => "GrpHdr/MsgId",
+        };
+        let element = self.root.find_element_mut(path)?;
+        Some(std::mem::replace(&mut element.text, id.into()))
+    }
+
     /// Makes `AccptncDtTm`, from which the deadline of an instant payment counts, the Unix time `accepted_at_ms`.
     pub fn write_acceptance_time(&mut self, accepted_at_ms: Option<u64>) -> Result<()> {
         let transaction = self.find_transaction()?;

@@ -21,7 +21,7 @@ mod status;
 pub use accounts::{Accounts, NamedRows, Payer, PayerError, check_settlement_account};
 pub use agent::{
     Agent, Delivery, Finding, Inquiry, Mismatch, Network, OutgoingMessage, PlannedAnswer, Report,
-    StoredPayment,
+    StoredPayment, Stream, StreamSet,
 };
 pub use binding::{Binding, BindingState};
 pub use kind::PaymentKind;

@@ -141,7 +141,11 @@ impl Sender {
                     None => None,
                 };
             if let Some(resolution) = resolution {
-                settled.holders.push(resolution);
+                // The feed's copy of the transaction may be encrypted.
+                settled.holders.push(SettlementReceipt {
+                    transaction: reservation,
+                    ..resolution
+                });
                 continue;
             }
             let _permit = self.resolution_permits.acquire().await;

@@ -129,6 +129,7 @@ class ClearingCampaign:
     def _read_bank(self, bank: str, hub: Hub) -> None:
         record, account = self._record.banks[bank], f"{bank}.EUR"
         record.reread_inbox = hub.read_inbox()
+        record.streams = {name: hub.read_inbox(stream=name) for name in ("instant", "ordinary")}
         record.partitions = [
             hub.read_inbox(f"{index}/{_PARTITION_COUNT}") for index in range(_PARTITION_COUNT)
         ]

@@ -10,7 +10,7 @@ from decimal import Decimal
 
 from promise_check.history import Findings
 
-from .messages import Item, MessageType, Transfer, parse_items
+from .messages import Item, MessageType, Transfer, find_message_id, parse_items
 
 FINAL_STATUSES = frozenset({"ACSC", "RJCT"})
 INSTANT_TIMEOUT = datetime.timedelta(seconds=7)
@@ -42,6 +42,7 @@ class BankRecord:
     """The messages that the hub has read with a cursor, while gateways and validators failed."""
     reread_inbox: list[str] = field(default_factory=list)
     partitions: list[list[str]] = field(default_factory=list)
+    streams: dict[str, list[str]] = field(default_factory=dict)
     statement: list[dict[str, str]] = field(default_factory=list)
     period_statements: list[dict[str, str]] = field(default_factory=list)
     """The rows of the statements of consecutive periods, with their running balances."""
@@ -117,6 +118,17 @@ class ClearingOracle:
         for partition in partitions:
             is_ordered = partition == list(filter(set(partition).__contains__, expected_items))
             check_condition(is_ordered, "inbox", f"{name}: a partition is not in log order")
+        expected_streams: dict[str, list[str]] = {"instant": [], "ordinary": []}
+        for xml, [item] in zip(bank.reread_inbox, second, strict=True):
+            is_instant = item.type is MessageType.STATUS or (
+                item.type is MessageType.PAYMENT and item.find_text("/LclInstrm/Cd") == "INST"
+            )
+            expected_streams["instant" if is_instant else "ordinary"].append(xml)
+        message = f"{name}: the streams differ from the whole inbox"
+        check_condition(bank.streams == expected_streams, "inbox", message)
+        id_count = len(set(map(find_message_id, bank.reread_inbox)))
+        message = f"{name}: {len(second)} messages have {id_count} distinct MsgIds"
+        check_condition(id_count == len(second), "message id", message)
 
 
 class _PaymentCheck:

@@ -68,11 +68,13 @@ class Hub:
         page = json.loads(response.body)
         return [message["xml"] for message in page["messages"]], page["next_cursor"]
 
-    def read_inbox(self, partition: str = "") -> list[str]:
+    def read_inbox(self, partition: str = "", stream: str = "") -> list[str]:
         """Return all messages, up to the first page that stays empty for a second."""
         messages, cursor = list[str](), ""
         while True:
-            page, cursor = self.read_page(cursor=cursor, wait_s=1, partition=partition)
+            page, cursor = self.read_page(
+                cursor=cursor, wait_s=1, partition=partition, stream=stream
+            )
             if not page:
                 return messages
             messages += page

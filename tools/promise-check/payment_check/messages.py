@@ -88,11 +88,20 @@ def find_schema_name(xml: str) -> str:
     return ElementTree.fromstring(xml).tag.removeprefix("{" + _NAMESPACE_PREFIX).partition("}")[0]
 
 
+def find_message_id(xml: str) -> str:
+    root = ElementTree.fromstring(xml)
+    return root.findtext(".//{*}MsgId") or root.findtext(".//{*}Assgnmt/{*}Id") or ""
+
+
 def parse_items(xml: str) -> list[Item]:
     root = ElementTree.fromstring(xml)
     message_type = MessageType(root.tag.removeprefix("{" + _NAMESPACE_PREFIX)[:8])
     return [
-        Item(message_type, tuple(list_leaves(element)))
+        # Release 0.7.0 wrote another `OrgnlMsgId`, and one hub reads both releases.
+        Item(
+            message_type,
+            tuple(leaf for leaf in list_leaves(element) if "OrgnlMsgId" not in leaf[0]),
+        )
         for name in ("CdtTrfTxInf", "TxInfAndSts", "TxInf")
         for element in root.iterfind(f".//{{*}}{name}")
     ]

@@ -1,6 +1,7 @@
 """Gateways keep their promises under faults, and each planted violation is reported."""
 
 import copy
+import re
 from collections.abc import Callable
 from dataclasses import replace
 from decimal import Decimal
@@ -57,6 +58,16 @@ def remove_partitions(record: ClearingRecord) -> None:
     record.banks[BANK].partitions.clear()
 
 
+def exchange_streams(record: ClearingRecord) -> None:
+    streams = record.banks[BANK].streams
+    streams["instant"], streams["ordinary"] = streams["ordinary"], streams["instant"]
+
+
+def repeat_message_id(record: ClearingRecord) -> None:
+    bank = record.banks[BANK]
+    bank.reread_inbox = [re.sub("<MsgId>[^<]*", "<MsgId>M", xml) for xml in bank.reread_inbox]
+
+
 def add_entry(record: ClearingRecord) -> None:
     record.banks[BANK].entries.append(Decimal("0.01"))
 
@@ -83,6 +94,8 @@ def test_true_record_has_no_violation(clearing_record: ClearingRecord) -> None:
         (deliver_twice, "delivery"),
         (alter_deliveries, "content"),
         (remove_partitions, "inbox"),
+        (exchange_streams, "inbox"),
+        (repeat_message_id, "message id"),
         (alter_opening_balance, "reconciliation"),
         (add_entry, "reconciliation"),
     ],

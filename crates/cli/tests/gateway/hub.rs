@@ -56,6 +56,18 @@ pub fn format_payment(transaction_id: &str, amount: &str, is_instant: bool) -> S
     .format_message()
 }
 
+/// Returns one message with `count` payments of 0.01, whose indexes replace the `#` in `transaction_id`.
+pub fn format_payments(transaction_id: &str, count: u64, is_instant: bool) -> String {
+    ExamplePayment {
+        transaction_id,
+        debtor_bic: BIC_A,
+        creditor_bic: BIC_B,
+        amount: "0.01",
+        is_instant,
+    }
+    .format_bulk_message(count)
+}
+
 fn format_agent(name: &str, bic: &str) -> String {
     format!("<{name}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{name}>")
 }

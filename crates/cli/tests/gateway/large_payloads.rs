@@ -68,7 +68,9 @@ async fn payloads_that_expand_are_read_in_bounded_memory() {
     let devnet = Devnet::start_with_options(tempfile::tempdir().unwrap(), 3, "--gateways");
     let mut creditor = Hub::open_connection(&devnet, 1).await;
     send_payments(&devnet).await;
-    assert_eq!(creditor.read_all("").await.len(), PAYMENT_COUNT);
+    let messages = creditor.read_all("").await;
+    assert_eq!(messages.len(), PAYMENT_COUNT);
+    assert!(messages.iter().all(|message| message.is_reduced));
     let read_log = || devnet.read_file("gateway-1/gateway.log");
     wait_until("the gateway logs a payload", || {
         read_log().contains("is not forwarded")

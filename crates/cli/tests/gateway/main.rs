@@ -13,6 +13,7 @@ mod resendings;
 mod round_trips;
 mod selection;
 mod spellings;
+mod streams;
 
 use harness::changes::{prepare_change, submit_change};
 use harness::{Devnet, Process, Signal, send_signal};
@@ -252,10 +253,12 @@ async fn a_message_that_misquotes_its_payment_has_no_effect() {
     ] {
         assert_eq!(hub.post_message(&message).await, expected, "{message}");
     }
-    let recall = creditor.wait_for_message("camt.056", "T2").await;
+    let recall = creditor.read_all("").await.pop().unwrap();
     assert!(
-        recall.contains("<Assgnmt><Id>A</Id>") && !recall.contains(UETR),
-        "{recall}"
+        recall.sender_message_id.as_deref() == Some("A")
+            && recall.xml.contains("<OrgnlTxId>T2<")
+            && !recall.xml.contains(UETR),
+        "{recall:?}"
     );
     assert_balances(&devnet, ["999990.00", "1000010.00"]);
 }

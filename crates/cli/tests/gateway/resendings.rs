@@ -6,17 +6,7 @@ use crate::harness::changes::{prepare_change, submit_change};
 use crate::hub::*;
 
 /// Exceeds the resolutions that a gateway polls at once.
-const UNANSWERED_COUNT: usize = 200;
-
-/// Returns one message with the instant payments `T0`, `T1` and so on.
-fn format_instant_payments(count: usize) -> String {
-    let message = format_payment("T#", "0.01", true).replace("M-T#", "M");
-    let range = message.find("<CdtTrfTxInf>").unwrap()..message.find("</FIToFI").unwrap();
-    let transaction = &message[range];
-    let transactions = (0..count).map(|index| transaction.replace('#', &index.to_string()));
-    (message.replace(transaction, &String::from_iter(transactions)))
-        .replace("<NbOfTxs>1<", &format!("<NbOfTxs>{count}<"))
-}
+const UNANSWERED_COUNT: u64 = 200;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn resendings_get_their_final_statuses_while_many_others_await_an_answer() {
@@ -44,7 +34,7 @@ async fn resendings_get_their_final_statuses_while_many_others_await_an_answer()
         let payment = format_payment(id, "1.00", false);
         assert_eq!(debtor.post_message(&payment).await, "ACSC");
     };
-    let unanswered = format_instant_payments(UNANSWERED_COUNT);
+    let unanswered = format_payments("T#", UNANSWERED_COUNT, true);
     spawn_request(&unanswered);
     creditor.wait_for_message("pacs.008", "<TxId>T0<").await;
     spawn_request(&unanswered);

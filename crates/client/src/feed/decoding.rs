@@ -10,6 +10,7 @@ use vatrena_types::{
 };
 
 use super::FeedPage;
+use crate::ClientGroup;
 
 /// A part ends once its entries take this much. Each task can exceed it by one entry.
 const MAX_DECODED_BYTES: usize = 2 << 20;
@@ -25,8 +26,7 @@ pub(super) struct UndecodedPage {
 
 /// Tasks take the transactions in order, so the decoded ones are a prefix.
 struct DecodingQueue {
-    /// Each with the result of [`select_max_factors`].
-    transactions: Vec<(Transaction, [usize; 2])>,
+    transactions: Vec<Transaction>,
     next_index: AtomicUsize,
     decoded_bytes: AtomicUsize,
 }
@@ -34,10 +34,9 @@ struct DecodingQueue {
 impl DecodingQueue {
     fn decode_transactions(&self, keyring: &Keyring) {
         while self.decoded_bytes.load(Relaxed) < MAX_DECODED_BYTES
-            && let Some((transaction, max_factors)) =
-                self.transactions.get(self.next_index.fetch_add(1, Relaxed))
+            && let Some(transaction) = self.transactions.get(self.next_index.fetch_add(1, Relaxed))
         {
-            keyring.try_decrypt_within_factors(transaction, *max_factors);
+            keyring.try_decrypt(transaction);
             (self.decoded_bytes).fetch_add(transaction.measure_decoded_bytes(), Relaxed);
         }
     }
@@ -45,39 +44,37 @@ impl DecodingQueue {
 
 /// Returns the factors by which the payloads of `entry` and of its original may expand, each by the rules of its
 /// own block.
-fn select_max_factors(entry: &SettlementReceipt, limiting_genesis: Option<&Genesis>) -> [usize; 2] {
+fn select_max_factors(entry: &SettlementReceipt, genesis: &Genesis) -> [usize; 2] {
     // The ledger has confirmed an original's height only if the follow-up has settled.
     let original_proof = (entry.transaction.get_original())
         .filter(|_| entry.proof.outcome == Outcome::Settled)
         .map_or(&entry.proof, |original| &original.proof);
     [&entry.proof, original_proof].map(|proof: &SettlementProof| {
-        let epoch = limiting_genesis.map(|genesis| genesis.find_epoch(proof.header.height));
-        match epoch.is_some_and(|epoch| epoch.get_rules().has_version_3()) {
+        match (genesis.find_epoch(proof.header.height).get_rules()).has_version_3() {
             true => MAX_EXPANSION_FACTOR,
             false => usize::MAX,
         }
     })
 }
 
+impl ClientGroup {
+    /// Decrypts `entry` and its original, but no payload of protocol version 3 that its sender has not padded to the
+    /// expansion limit. A few such payments can take a millisecond each, and keep a reader behind.
+    pub fn decrypt_entry(&self, entry: &SettlementReceipt) {
+        let max_factors = select_max_factors(entry, self.get_genesis());
+        (self.get_keyring()).try_decrypt_within_factors(&entry.transaction, max_factors);
+    }
+}
+
 impl UndecodedPage {
     /// Decodes the first entries, at least one if there is any, and returns their number. It is cancel-safe.
-    /// With `limiting_genesis`, it applies the expansion limit to the blocks of protocol version 3.
-    pub async fn decode_prefix(
-        &self,
-        keyring: &Arc<Keyring>,
-        limiting_genesis: Option<&Genesis>,
-    ) -> usize {
+    pub async fn decode_prefix(&self, keyring: &Arc<Keyring>) -> usize {
         let entries = &self.page.entries;
         if (entries.iter()).all(|entry| entry.transaction.get_payment_header().is_none()) {
             return entries.len();
         }
         let queue = Arc::new(DecodingQueue {
-            transactions: Vec::from_iter(entries.iter().map(|entry| {
-                (
-                    entry.transaction.clone(),
-                    select_max_factors(entry, limiting_genesis),
-                )
-            })),
+            transactions: Vec::from_iter(entries.iter().map(|entry| entry.transaction.clone())),
             next_index: 0.into(),
             decoded_bytes: 0.into(),
         });
@@ -206,7 +203,7 @@ mod tests {
             };
             let recall = Transaction::sign_with_ids(body, &details, [1; 16], b"", &key).unwrap();
             let entry = create_receipt(recall, 20, outcome);
-            let max_factors = select_max_factors(&entry, Some(&network.genesis));
+            let max_factors = select_max_factors(&entry, &network.genesis);
             assert_eq!(max_factors[0], MAX_EXPANSION_FACTOR);
             keyring.try_decrypt_within_factors(&entry.transaction, max_factors);
             let original = &entry.transaction.get_original().unwrap().transaction;

@@ -41,7 +41,7 @@ pub struct FeedReader {
     client: Client,
     subject: FeedSubject,
     checks_signatures: bool,
-    limits_expansion: bool,
+    decrypts_entries: bool,
     cursor: SavedCursor,
     purpose: Purpose,
     /// The size of a page that the link is expected to deliver before a hedge.
@@ -66,7 +66,7 @@ impl Client {
             client: self.clone(),
             subject,
             checks_signatures: true,
-            limits_expansion: false,
+            decrypts_entries: true,
             cursor,
             purpose: Purpose::FirstPage,
             max_page_bytes: MAX_FEED_PAGE_BYTES as u32,
@@ -110,12 +110,11 @@ impl FeedReader {
         }
     }
 
-    /// Leaves a payload of protocol version 3 unreadable if its sender has not padded it to the expansion limit.
-    /// Otherwise a few small payments can take a millisecond each, and keep the reader behind.
+    /// Leaves the payloads encrypted, for a caller that needs only some; see [`ClientGroup::decrypt_entry`].
     #[must_use]
-    pub fn with_expansion_limit(self) -> Self {
+    pub fn without_decryption(self) -> Self {
         Self {
-            limits_expansion: true,
+            decrypts_entries: false,
             ..self
         }
     }
@@ -156,10 +155,10 @@ impl FeedReader {
             }
         };
         let keyring = &self.client.get_group().context.keyring;
-        let limiting_genesis = self
-            .limits_expansion
-            .then(|| self.client.get_group().get_genesis());
-        let entry_count = undecoded.decode_prefix(keyring, limiting_genesis).await;
+        let entry_count = match self.decrypts_entries {
+            true => undecoded.decode_prefix(keyring).await,
+            false => undecoded.page.entries.len(),
+        };
         let undecoded = self.undecoded.take().expect("the page was stored above");
         let (page, remainder) =
             undecoded.split_page(entry_count, self.client.get_group().get_genesis());

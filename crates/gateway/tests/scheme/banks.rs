@@ -454,7 +454,10 @@ impl Banks {
     ) -> Vec<OutgoingMessage> {
         let receipt = self.decrypt_receipt(bank, receipt);
         let messages = self.create_agent(bank).deliver_entry(&receipt).messages;
-        for OutgoingMessage { message_type, xml } in &messages {
+        for OutgoingMessage {
+            message_type, xml, ..
+        } in &messages
+        {
             validate_message(*message_type, xml).expect(xml);
         }
         messages

@@ -206,6 +206,7 @@ fn a_return_quotes_the_fields_of_its_original() {
 fn a_follow_up_states_no_more_than_the_ledger_has_executed() {
     let (mut banks, payment) = (Banks::new(), Fields::create_payment("T1"));
     banks.post_message(0, &payment.format_transfer());
+    let delivered_id = find_text(&banks.read_last_message(1), "MsgId").to_owned();
     let message = "<OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>";
     let group = format!(
         "<OrgnlGrpInfAndCxl>{message}<NbOfTxs>2</NbOfTxs><GrpCxl>true</GrpCxl>\
@@ -222,7 +223,10 @@ fn a_follow_up_states_no_more_than_the_ledger_has_executed() {
     );
     assert_contains(
         &banks.read_last_message(1),
-        &["FRAD", message],
+        &[
+            "FRAD",
+            &message.replace(">M<", &format!(">{delivered_id}<")),
+        ],
         &["GrpCxl", "NbOfTxs"],
     );
 

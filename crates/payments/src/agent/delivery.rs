@@ -15,8 +15,8 @@ use vatrena_types::{
     PaymentDetails, PaymentId, ReservationKey, SettlementProof, SettlementReceipt, Transaction,
 };
 
-use super::{Agent, Side};
-use crate::payment::is_instant_void;
+use super::{Agent, Side, Stream};
+use crate::payment::{find_message_id, is_instant_void};
 use crate::{Decision, Payment, PaymentKind, Transfer};
 
 /// The hexadecimal digits of a generated `MsgId`.
@@ -27,7 +27,11 @@ const MAX_XML_FACTOR: usize = 2 * MAX_EXPANSION_FACTOR;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct OutgoingMessage {
     pub message_type: MessageType,
+    /// Its `MsgId` is generated, since a hub discards a repeated one, and the sender's may have many transactions.
     pub xml: String,
+    pub sender_message_id: Option<String>,
+    /// Whether it has only the ledger's fields, because the payload is unreadable or invalid.
+    pub is_reduced: bool,
 }
 
 /// The result for one entry. It is the same on every instance that has the same keys.
@@ -116,34 +120,59 @@ impl Payment {
 }
 
 impl Agent<'_> {
-    pub fn deliver_entry(self, receipt: &SettlementReceipt) -> Delivery {
-        let mut delivery = Delivery::default();
-        let (transaction, outcome) = (&receipt.transaction, receipt.proof.outcome);
-        // The pacs.008 of a resolution belongs to its reservation.
-        if let Some(entry) = Entry::new(transaction, &receipt.proof)
-            && self.is_payee(transaction)
-            && matches!(outcome, Outcome::Settled | Outcome::Reserved)
+    /// Returns the stream of the messages that `receipt` can yield. It reads no payload.
+    pub fn select_stream(self, receipt: &SettlementReceipt) -> Option<Stream> {
+        if self.has_status_report(receipt) {
+            return Some(Stream::Instant);
+        }
+        let entry = self.find_incoming_entry(receipt)?;
+        Some(match entry.kind {
+            PaymentKind::Instant { .. } => Stream::Instant,
+            _ => Stream::Ordinary,
+        })
+    }
+
+    /// The pacs.008 of a resolution belongs to its reservation.
+    fn find_incoming_entry(self, receipt: &SettlementReceipt) -> Option<Entry<'_>> {
+        let is_incoming = matches!(receipt.proof.outcome, Outcome::Settled | Outcome::Reserved)
             && !receipt.is_resolution()
-        {
+            && self.is_payee(&receipt.transaction);
+        Entry::new(&receipt.transaction, &receipt.proof).filter(|_| is_incoming)
+    }
+
+    /// The ids of a duplicate name another payment, to which a hub would apply the status.
+    fn has_status_report(self, receipt: &SettlementReceipt) -> bool {
+        let outcome = receipt.proof.outcome;
+        outcome != Outcome::Reserved
+            && !outcome.is_duplicate()
+            && self.is_own_instant_payment(&receipt.transaction)
+    }
+
+    pub fn deliver_entry(self, receipt: &SettlementReceipt) -> Delivery {
+        let (mut delivery, transaction) = (Delivery::default(), &receipt.transaction);
+        if let Some(entry) = self.find_incoming_entry(receipt) {
             let document = self
                 .read_document(entry)
                 .map_err(|error| delivery.payload_error = Some(error));
             let key = ReservationKey::from_transaction(transaction).filter(|_| document.is_err());
             delivery.unreadable_reservation = key.map(|key| (entry.transfer.payee, key));
             if key.is_none() {
-                let document = document
+                let mut document = document
                     .unwrap_or_else(|()| self.synthesize_document(entry, &PaymentTexts::default()));
+                let id = entry.create_header().id;
+                let stated_id = document
+                    .replace_message_id(&id)
+                    .filter(|stated| *stated != id);
+                let source_id = || Some(find_message_id(transaction.get_details()?)?.to_owned());
                 delivery.messages.push(OutgoingMessage {
                     message_type: entry.kind.get_message_type(),
                     xml: document.format_xml(),
+                    sender_message_id: stated_id.or_else(source_id),
+                    is_reduced: delivery.payload_error.is_some(),
                 });
             }
         }
-        // The ids of a duplicate name another payment, to which a hub would apply the status.
-        if self.is_own_instant_payment(transaction)
-            && outcome != Outcome::Reserved
-            && !outcome.is_duplicate()
-        {
+        if self.has_status_report(receipt) {
             let message_type = MessageType::StatusReport;
             let header =
                 create_header(transaction, message_type, receipt.proof.header.timestamp_ms);
@@ -153,9 +182,12 @@ impl Agent<'_> {
                 None,
                 &[(self.summarize_payment(transaction), status)],
             );
-            delivery
-                .messages
-                .push(OutgoingMessage { message_type, xml });
+            delivery.messages.push(OutgoingMessage {
+                message_type,
+                xml,
+                sender_message_id: None,
+                is_reduced: transaction.has_unreadable_payload(),
+            });
         }
         delivery
     }
@@ -387,11 +419,17 @@ fn create_header(
     message_type: MessageType,
     created_at_ms: u64,
 ) -> MessageHeader {
+    let id = derive_message_id(transaction, message_type);
+    MessageHeader { id, created_at_ms }
+}
+
+/// A transaction yields at most one message of each type for a bank.
+pub(super) fn derive_message_id(transaction: &Transaction, message_type: MessageType) -> String {
     let digest = Digest::hash_value(
         "vatrena/6/message-id",
         &(transaction.get_id(), message_type.get_name()),
     );
     let mut id = digest.to_string();
     id.truncate(MESSAGE_ID_DIGITS);
-    MessageHeader { id, created_at_ms }
+    id
 }

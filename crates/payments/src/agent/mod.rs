@@ -9,6 +9,7 @@ mod key;
 mod quotation;
 mod reuse;
 mod selection;
+mod stream;
 
 use anyhow::Result;
 use foldhash::HashMap;
@@ -25,6 +26,7 @@ pub use exchange::{Network, PlannedAnswer, Report};
 pub use inquiry::Inquiry;
 pub use quotation::Mismatch;
 pub use selection::{Finding, StoredPayment};
+pub use stream::{Stream, StreamSet};
 
 use crate::payment::find_message_id;
 use crate::{Accounts, FileOptions, NamedRows, Payer, PayerError, PaymentKind, Plan, Transfer};
@@ -226,9 +228,15 @@ impl Agent<'_> {
         };
         let debtor = self.find_side_member(transaction, Side::Debtor);
         let debtor = debtor.and_then(|member| self.genesis.validators.get(usize::from(member)));
+        // The hub knows its own `MsgId`, and the generated one of another bank's message.
+        let message_id = match transaction.get_payment_header() {
+            Some(header) if header.member == self.member => {
+                (transaction.get_details().and_then(find_message_id)).map(str::to_owned)
+            }
+            _ => Some(delivery::derive_message_id(transaction, message_type)),
+        };
         PaymentSummary {
-            message: (transaction.get_details().and_then(find_message_id))
-                .map(|id| (id.to_owned(), message_type.get_definition().to_owned())),
+            message: message_id.map(|id| (id, message_type.get_definition().to_owned())),
             ids: TransferIds::from_transaction(transaction),
             amount: payment
                 .filter(|(_, transfer)| transfer.amount > 0)

@@ -177,9 +177,12 @@ fn each_transaction_is_forwarded_whole_with_its_own_totals() {
         .unwrap();
     assert_eq!(payments.len(), 2);
     for (payment, transaction) in payments.iter().zip([TRANSACTION, &second]) {
-        let expected =
-            format!("<FIToFICstmrCdtTrf>{HEADER}{transaction}{supplement}</FIToFICstmrCdtTrf>");
-        assert!(banks.deliver_payment(payment).contains(&expected));
+        let (_, header) = HEADER.split_once("M 1").unwrap();
+        let receipt = execute_payment(payment, Outcome::Reserved, true);
+        let message = banks.deliver_receipt(&receipt).messages.remove(0);
+        let expected = format!("{header}{transaction}{supplement}</FIToFICstmrCdtTrf>");
+        assert!(message.xml.contains(&expected) && !message.xml.contains("M 1"));
+        assert_eq!(message.sender_message_id.as_deref(), Some("M 1"));
     }
 }
 

@@ -1,7 +1,6 @@
 //! The reads of a bank's feed, through the client's verification of a page.
 
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::RngExt;
 use vatrena_client::proto::{FeedRange, GetFeedResponse, Settlement};
 use vatrena_client::{ClientGroup, NodeIndex};
 use vatrena_payments::Transfer;
@@ -25,13 +24,26 @@ fn encode_entry(receipt: &SettlementReceipt) -> Settlement {
 }
 
 impl Run {
-    fn list_entries(&self, bank: usize, partition: FeedPartition) -> Vec<SettlementReceipt> {
+    pub fn list_entries(&self, bank: usize, partition: FeedPartition) -> Vec<SettlementReceipt> {
         let is_entry = |receipt: &&SettlementReceipt| {
             let key = PartitionKey::from_transaction(&receipt.transaction);
             let key = key.unwrap_or_else(|| PartitionKey::from_position(receipt.get_position()));
             self.banks.is_in_feed(bank, receipt) && partition.contains_key(key)
         };
         self.banks.log.iter().filter(is_entry).cloned().collect()
+    }
+
+    pub fn choose_partition(&mut self) -> FeedPartition {
+        let count = self.random.random_range(1..4);
+        FeedPartition::new(self.random.random_range(0..count), count).unwrap()
+    }
+
+    pub fn choose_cursor(&mut self) -> FeedCursor {
+        FeedCursor {
+            height: Height(self.random.random_range(0..=self.banks.height)),
+            batch_index: self.random.random_range(0..2),
+            transaction_index: self.random.random_range(0..2),
+        }
     }
 
     /// Returns the page that has `entries`, and ends at `end`.
@@ -83,31 +95,16 @@ impl Run {
         page
     }
 
-    /// The encryption makes the partition of an entry random, so the reads must not decide the later steps of a seed.
-    pub fn read_feed(&mut self) -> Check {
-        let own_random = ChaCha8Rng::from_rng(&mut self.random);
-        let random = std::mem::replace(&mut self.random, own_random);
-        let result = self.read_partition();
-        self.random = random;
-        result
-    }
-
     /// Reads a partition of a bank's feed from a random cursor to its end. A faulty node serves each page first.
-    fn read_partition(&mut self) -> Check {
+    pub fn read_feed(&mut self) -> Check {
         // A page has the results of the present epoch's first block at least.
         self.banks.advance_time(self.banks.now_ms);
         if self.banks.log.is_empty() {
             return Ok(());
         }
-        let (bank, partition_count) = (self.choose_bank(), self.random.random_range(1..4));
-        let partition_index = self.random.random_range(0..partition_count);
-        let partition = FeedPartition::new(partition_index, partition_count).unwrap();
+        let (bank, partition) = (self.choose_bank(), self.choose_partition());
         let subject = FeedSubject::from_partition(ValidatorIndex::from_usize(bank), partition);
-        let mut cursor = FeedCursor {
-            height: Height(self.random.random_range(0..=self.banks.height)),
-            batch_index: self.random.random_range(0..2),
-            transaction_index: self.random.random_range(0..2),
-        };
+        let mut cursor = self.choose_cursor();
         let mut expected = self.list_entries(bank, partition);
         expected.retain(|entry| entry.get_position() >= cursor);
         let (group, mut entries) = (ClientGroup::new(&self.banks.network.genesis), Vec::new());

@@ -173,7 +173,8 @@ impl Run {
 
     /// Returns what `bank` quotes of `fields`, which are those of `intent` or of its return.
     fn choose_quotation(&mut self, bank: usize, intent: &Intent, mut fields: Fields) -> Quotation {
-        let is_complete = self.random.random_bool(0.25);
+        let (is_complete, has_all_fields) =
+            (self.random.random_bool(0.2), self.random.random_bool(0.2));
         let keeps_uetr_alone = !fields.uetr.is_empty() && self.random.random_bool(0.3);
         for (index, field) in fields.list_fields().into_iter().enumerate() {
             let is_omitted = match index {
@@ -181,7 +182,7 @@ impl Run {
                 3 if keeps_uetr_alone => false,
                 _ => self.random.random_bool(0.4),
             };
-            if is_omitted && !is_complete {
+            if is_omitted && !is_complete && !has_all_fields {
                 field.clear();
             }
         }

@@ -10,7 +10,7 @@
 //! | 2 | No final status contradicts the ledger or a later answer | `payments`, `inquiries` |
 //! | 3 | A message about a payment affects and reports that payment, or nothing | `inquiries` |
 //! | 4 | From version 4 on, the map of routing ids only grows | `administration` |
-//! | 5 | Each read of a feed equals the filtered log, and an altered page is refused | `feeds` |
+//! | 5 | Each read of a feed, stream or partition equals the filtered log, and an altered page is refused | `feeds`, `inbox` |
 //! | 6 | Instances with the member's keys write identical messages for an entry | `deliveries` |
 //! | 7 | The opening balance plus the entries of the feed is the closing balance | `feeds` |
 //! | 8 | Execution, replay and restart yield equal roots | `administration` |
@@ -22,6 +22,7 @@
 mod administration;
 mod deliveries;
 mod feeds;
+mod inbox;
 mod inquiries;
 mod payments;
 
@@ -70,7 +71,8 @@ const STEPS: &[(u32, Step)] = &[
     (1, Run::rotate_account_keys),
     (1, Run::rotate_encryption_key),
     (2, Run::restart_processes),
-    (3, Run::read_feed),
+    (3, |run| run.isolate_step(Run::read_feed)),
+    (2, |run| run.isolate_step(Run::read_inbox)),
 ];
 
 /// The keys of [`Run::counts`] that the histories must reach.
@@ -87,6 +89,8 @@ const EXPECTED_EVENTS: &[&str] = &[
     "follow-up RJCT ARDT",
     "follow-up RJCT TM01",
     "follow-up request ACSC",
+    "inbox page from the cache",
+    "inbox page from the log",
     "page refused",
     "payment ACSC",
     "payment PDNG",
@@ -116,6 +120,7 @@ enum Defect {
     RoundTripUnchecked,
     OldKeyLost,
     PageUnverified,
+    GapUnreported,
     RestartLosesLastBlock,
 }
 
@@ -224,6 +229,16 @@ impl Run {
         self.restart_processes()
     }
 
+    /// The encryption makes the partition and the `MsgId` of an entry random, so `step`, which depends on those, must
+    /// not decide the later steps of a seed.
+    fn isolate_step(&mut self, step: Step) -> Check {
+        let own_random = ChaCha8Rng::from_rng(&mut self.random);
+        let random = std::mem::replace(&mut self.random, own_random);
+        let result = step(self);
+        self.random = random;
+        result
+    }
+
     fn has_window(&self) -> bool {
         self.window_days != u16::MAX
     }
@@ -317,6 +332,7 @@ async fn each_defect_violates_its_invariant() {
         (Defect::FormerIdsIgnored, "invariant 3"),
         (Defect::DirectoryUnchecked, "invariant 4"),
         (Defect::PageUnverified, "invariant 5"),
+        (Defect::GapUnreported, "invariant 5"),
         (Defect::OldKeyLost, "invariant 6"),
         (Defect::RestartLosesLastBlock, "invariant 8"),
         (Defect::DocumentForwardedUnchanged, "a forged field"),
