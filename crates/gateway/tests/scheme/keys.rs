@@ -115,6 +115,42 @@ fn a_moved_bic_names_its_owner_only_for_a_payment_from_the_third_day_after_the_a
     }
 }
 
+#[test]
+fn the_date_of_a_return_does_not_show_who_had_the_bic_of_its_payment() {
+    let mut banks = create_funded_banks(None);
+    let payment = Fields {
+        debtor_agent: BICS[1].into(),
+        creditor_agent: MOVED_BIC.into(),
+        ..Fields::create_payment("T1")
+    };
+    assert_eq!(banks.post_message(1, &payment.format_transfer()), "ACSC");
+    banks.move_bic(1);
+    banks.activate_version(ProtocolVersion::VERSION_4);
+    banks.advance_days(3);
+    let today = banks.get_today().to_string();
+    let format_return = |fields: &Fields| {
+        (fields.format_return("R1", "")).replace(&format!("{TODAY}T"), &format!("{today}T"))
+    };
+    assert_eq!(banks.post_message(0, &format_return(&payment)), "ACSC");
+    let own_return = format_return(&Fields {
+        transaction_id: "T2".into(),
+        ..payment.clone()
+    });
+    assert_eq!(banks.post_message(1, &own_return), "RJCT NOOR");
+    let quotation = Fields {
+        transaction_id: "R1".into(),
+        amount: "1.00".into(),
+        date: today.clone(),
+        ..payment
+    };
+    assert_missing_field(
+        &mut banks,
+        1,
+        &quotation.format_return_status_request(""),
+        MOVED_BIC,
+    );
+}
+
 /// Before protocol version 3, the ledger records no former owners.
 #[test]
 fn a_return_selects_only_its_payment_after_an_unrecorded_move() {

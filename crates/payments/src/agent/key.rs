@@ -122,7 +122,9 @@ impl Agent<'_> {
             // The ledger has recorded no move before protocol version 3.
             self.find_first_date(Rules::has_version_3)?
         };
-        let date = reference.dates.iter().copied().min();
+        // A request about a follow-up quotes the date of that, and the agents of its earlier payment.
+        let date = (reference.dates.iter().copied().min())
+            .filter(|_| reference.original_type == MessageType::CreditTransfer);
         (date.unwrap_or(Day::MIN) >= first_date).then_some(owner)
     }
 
