@@ -11,6 +11,10 @@ probes late, that one host restarts the deadlines of every validator.
 This does not prove the cause of the 4.7 s. There, only six liars protected the censor, so 26 validators must have failed to blame it. With 32 processes on one machine and the same
 mix of liars, two censors were each replaced after 0.6 s.
 
+A later run on 64 hosts showed a likelier cause. Its report said that a leader "did not order a complaint" and was replaced 2.4 s after the lies began. The logs show that this leader had the
+behavior `withhold_body`, which orders every lane for 2 s on purpose, and only then proposes an unavailable batch. It was replaced 0.37 s after that, and 53 validators blamed it within 45 ms.
+So the time from a fault of the benchmark to a view change is no measure of a deadline.
+
 ## Options
 
 | Option | The censor above | Correct leaders |
@@ -26,3 +30,9 @@ stay or neither does. It would also have made a leader send each complaint's own
 
 The chosen budget is larger than the ordinary one and regains more, with the same deadline. So it never acts while the links to a quorum stay timely, and needs no protocol version.
 It pauses while no link at all is timely, since the validator itself is then slow. Byzantine validators cannot cause that, because a correct peer's link stays timely.
+
+## What a review found
+
+The first version halted a slow network in which nobody lied. With three sites and 195 to 220 ms between them, each validator kept a timely link within its site, and saw its neighbor's complaints long before the
+leader did. All blamed. Round 0 of the next view is narrow, and a vote needs a recently timely quorum, so nothing committed any more: 203 batches of one lane in 30 s, against 1,430 without the budget.
+The budget now also pauses after 10Δ without a timely quorum. A censor can therefore stay while a validator that the blames need is untimely for good, but that is a fault beyond f.

@@ -41,6 +41,31 @@ These policies were rejected on paper, before any was built.
 
 The threshold rounds down, so every second additional member is free. With 33 of 64 up, the set has 34 members and the threshold 33.
 
+## Results
+
+The simulator's model of `main`, with 64 validators for 8 s of virtual time and one seed (`vatrena-simulator leaders --filter main, --seconds 8`, with and without `--no-voter-sets`). Commit p50/p99 in ms:
+
+| Silent validators; noise | Without voter sets | With | With f+1 attestations too |
+|---|---|---|---|
+| 0; 40% | 149/208 | 149/207 | 149/205 |
+| 0; 80% | 265/369 | 265/369 | 264/371 |
+| 31; 40% | 396/504 | 276/381 | 273/345 |
+| 31; 80% | 589/745 | 488/668 | 455/608 |
+
+On 64 hosts, one run of each: healthy, 157/214 with 0.7.0 and 158/215 with voter sets. With 31 killed and one very slow survivor, the median time from a block's timestamp to its receipt fell
+from 223 to 164 ms, but the commit latency did not improve (see below), because every batch still waits for that survivor's attestation.
+
+A review attacked the selection in virtual time, with 31 Byzantine validators of 64 and Δ = 50 ms. In each set, only the fewest members that can delay it misbehaved. Commit p50/p90/p99 in ms:
+
+| Their fast votes | Without voter sets | With |
+|---|---|---|
+| Withheld | 86/96/133 | 36/46/46 |
+| Invalid | 86/96/108 | 36/46/142 |
+| 45 ms late | 81/93/93 | 41/86/114 |
+
+Invalid votes escaped the exclusion, because they were not missing. Their senders now get the longest one. Votes just under Δ still cost only a second, and so that row stays: its p99 is worse than before.
+Letting that exclusion grow only for large groups would leave the last two liars, which can delay a set of 35 every second, so the p99 would not change.
+
 ## Availability at f+1 lost
 
 In an even committee, f+1 attestations already include a correct holder, and a bare quorum would not wait for its slowest member. Commit 9b5072d6 has that rule behind a switch. The model
@@ -48,4 +73,15 @@ put its gain at 9 ms at p99 on calm hosts, and at 80 to 250 ms with two slow one
 
 A review found that it loses data in a case that 0.7.0 survives. Validators without a write-ahead log continue once f+1 peers with one have answered (C7), and that relies on q + (f+1) > n.
 With f+1 attesters, those two sets can be disjoint. Take four validators in two sites, where the owner and its neighbor attest, and the other site commits before the body has arrived. If the first
-site loses both disks, the committed batch is on none, and the network resumes without reporting a loss. A test in virtual time reproduced that. The rule was removed before it was measured on hosts.
+site loses both disks, the committed batch is on none, and the network resumes without reporting a loss. A test in virtual time reproduced that.
+
+Its gain was real. On 64 hosts at 150,000 payments a second, with 31 killed and one survivor whose steal was 56 to 59%, one run of each gave these commit latencies in ms:
+
+| | p50 | p99 | A second's p99 in the last ten seconds |
+|---|---|---|---|
+| 0.7.0 | 518 | 1,624 | 512 to 893 |
+| Voter sets | 592 | 1,441 | 537 to 1,450 |
+| Voter sets and f+1 | 354 | 4,932 | 311 to 430 |
+
+With f+1, ordering no longer waited for the slow survivor, which fell 170 blocks behind when its rate control throttled it. Once the windows were full, commits stopped for 5 s. So the rule would also
+need another flow control. Any second attempt must first make C7 wait for q stored answers, and must say that it tolerates one lost disk fewer than 0.7.0 does in practice.

@@ -41,9 +41,6 @@ pub struct Config {
     pub long_stall: Duration,
     /// The longest stall of a correct validator. Must be equal on all. Default: [`MAX_STALL`].
     pub max_stall: Duration,
-    /// Whether the validator blames by A7, which replaces a censor while links flap. It is off until it has had an
-    /// independent review; see `journal/sustained-deadline.md`. Default: false.
-    pub has_sustained_deadline: bool,
     /// Reintroduces faults. Default: none.
     #[cfg(feature = "simulation")]
     pub removed_rules: &'static [RemovedRule],
@@ -79,6 +76,8 @@ pub enum RemovedRule {
     CertificateRelay,
     /// The confirmed parent that a fast vote needs if the voter set changes (L4).
     VoterSetChange,
+    /// The sustained budget for complaints (C6).
+    SustainedBudget,
 }
 
 impl Config {
@@ -91,7 +90,6 @@ impl Config {
             staggers_locks: false,
             long_stall: 15 * Duration::from_millis(parameters.delta_ms),
             max_stall: MAX_STALL,
-            has_sustained_deadline: false,
             #[cfg(feature = "simulation")]
             removed_rules: &[],
             #[cfg(feature = "simulation")]
@@ -109,7 +107,6 @@ pub(crate) struct Settings {
     pub fault_limit: usize,
     pub quorum: usize,
     pub fast_quorum: usize,
-    pub has_sustained_deadline: bool,
     pub window_rounds: u64,
     pub delta: Duration,
     pub hop: Duration,
@@ -134,7 +131,6 @@ impl Settings {
             fault_limit: committee.get_fault_limit(),
             quorum: committee.get_quorum(),
             fast_quorum: get_fast_quorum(committee),
-            has_sustained_deadline: config.has_sustained_deadline,
             window_rounds: parameters.window_rounds,
             delta: Duration::from_millis(parameters.delta_ms),
             hop: config.hop.min(Duration::from_millis(parameters.delta_ms)),

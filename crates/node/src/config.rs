@@ -99,9 +99,6 @@ pub struct NodeConfig {
     pub signature_verifier: VerifierSetting,
     /// The time that a leader's deadlines allow for one control message or sync. By default 0.4Δ, and at most Δ.
     pub hop_ms: Option<std::num::NonZeroU16>,
-    /// Sets [`vatrena_consensus::Config::has_sustained_deadline`].
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub sustained_deadline: bool,
     /// Raises the network's `delta_ms` on this node, to restart a network whose links cannot meet it.
     pub min_delta_ms: Option<u64>,
     /// Raises the network's `max_clock_skew_ms` in the same way.
@@ -149,7 +146,6 @@ impl Default for NodeConfig {
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
             signature_verifier: VerifierSetting::default(),
             hop_ms: None,
-            sustained_deadline: false,
             min_delta_ms: None,
             min_clock_skew_ms: None,
             test_protocol: false,

@@ -12,7 +12,7 @@ const DELIVERY_BUDGET_DELTAS: u32 = 1;
 const COMMIT_BUDGET_DELTAS: u32 = 10;
 /// The same before the view's first commit.
 const FIRST_COMMIT_BUDGET_DELTAS: u32 = 5;
-/// For how many Δ the deliveries of complaints may be late, whatever the links to a quorum (A7).
+/// For how many Δ the deliveries of complaints may be late, also across restarts of the other deadlines.
 const SUSTAINED_BUDGET_DELTAS: u32 = 10;
 /// The deadlines of an epoch's first view start this many Δ later, since each validator enters the epoch when it
 /// has executed the boundary block.
@@ -106,7 +106,7 @@ impl Consensus {
         Some(self.view.activated_at? + entry_delay)
     }
 
-    /// A7. The other deadlines restart whenever the links to a quorum become timely again. If f validators answer
+    /// The sustained budget. The other deadlines restart whenever the links to a quorum become timely again. If f validators answer
     /// probes late, one flapping link does that everywhere, and a censor would stay for as long as it flaps.
     fn find_sustained_censorship(&mut self) -> Option<BlameReason> {
         let duty = self.find_sustained_duty();
@@ -120,14 +120,17 @@ impl Consensus {
         self.clock.has_expired(exhausted_at).then_some(reason)
     }
 
-    /// Returns `None` while the budget of A7 is paused. Without any timely link, this validator is the slow one, and
-    /// Byzantine validators cannot cause that.
+    /// Returns `None` while the sustained budget is paused, which Byzantine validators cannot cause. Without any timely
+    /// link, this validator is the slow one. Without a recently timely quorum, a successor would get no votes (C2).
     fn find_sustained_duty(&mut self) -> Option<Duty> {
-        let is_paused = !self.settings.has_sustained_deadline
+        let is_paused = self.settings.is_removed(RemovedRule::SustainedBudget)
             || self.leads_view()
             || self.recovery.is_some()
             || !self.peers.has_live_quorum()
-            || self.peers.get_timely().is_empty();
+            || self.peers.get_timely().is_empty()
+            || (self.timely_at).is_none_or(|time| {
+                self.clock.now >= time + SUSTAINED_BUDGET_DELTAS * self.settings.delta
+            });
         let activated_at = self.get_deadline_origin().filter(|_| !is_paused)?;
         let find_duty = |consensus: &mut Self| {
             let lane_heights = &consensus.view.delivery.lane_heights;

@@ -1,8 +1,8 @@
-//! A7: links that flap neither protect a censor nor replace a correct leader. Δ is 100 ms.
+//! The sustained budget of C6: links that flap neither protect a censor nor replace a correct leader. Δ is 100 ms.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
-use vatrena_consensus::{BlameReason, Config, Input, Message};
+use vatrena_consensus::{BlameReason, Config, Input, Message, RemovedRule};
 use vatrena_types::{Parameters, ValidatorIndex};
 
 use crate::harness::{Cluster, milliseconds};
@@ -11,11 +11,11 @@ use crate::harness::{Cluster, milliseconds};
 const FLAP_PERIOD_MS: u64 = 300;
 const TIMELY_MS: u64 = 200;
 
-fn start_cluster(has_sustained_deadline: bool) -> Cluster {
+fn start_cluster(removed_rules: &'static [RemovedRule]) -> Cluster {
     let mut cluster = Cluster::new(7);
     cluster.config = Config {
         is_lottery_rigged: true,
-        has_sustained_deadline,
+        removed_rules,
         ..Config::new(Parameters::recommend_values(100, 7))
     };
     cluster.start_validators(&cluster.list_validators());
@@ -65,8 +65,11 @@ fn measure_term(
 }
 
 /// The f Byzantine validators include the leader and never blame it, so the flapping host's blame is needed.
-fn measure_term_of_censor(has_sustained_deadline: bool, answers_probes: bool) -> Option<Duration> {
-    let mut cluster = start_cluster(has_sustained_deadline);
+fn measure_term_of_censor(
+    removed_rules: &'static [RemovedRule],
+    answers_probes: bool,
+) -> Option<Duration> {
+    let mut cluster = start_cluster(removed_rules);
     let [leader, victim, flapping_host] = [0, 1, 2].map(|offset| cluster.get_leader(offset));
     let byzantine = [cluster.list_last_leaders(2), vec![leader]].concat();
     let late_peers = if answers_probes {
@@ -103,19 +106,22 @@ fn measure_term_of_censor(has_sustained_deadline: bool, answers_probes: bool) ->
 #[test]
 fn censor_is_replaced_while_the_links_of_a_needed_validator_flap() {
     for answers_probes in [true, false] {
-        let term = measure_term_of_censor(true, answers_probes);
+        let term = measure_term_of_censor(&[], answers_probes);
         assert!(
             term.is_some_and(|term| term < milliseconds(2_200)),
             "{term:?}"
         );
-        assert_eq!(measure_term_of_censor(false, answers_probes), None);
+        assert_eq!(
+            measure_term_of_censor(&[RemovedRule::SustainedBudget], answers_probes),
+            None
+        );
     }
 }
 
 /// Its links really are slow: it receives everything 400 ms late, and the leader's messages 900 ms late.
 #[test]
 fn validator_without_a_timely_link_does_not_blame_for_its_own_delay() {
-    let mut cluster = start_cluster(true);
+    let mut cluster = start_cluster(&[]);
     let (view, [leader, slow_host]) = (
         cluster.get_view(),
         [0, 1].map(|offset| cluster.get_leader(offset)),
@@ -136,7 +142,7 @@ fn validator_without_a_timely_link_does_not_blame_for_its_own_delay() {
 
 #[test]
 fn correct_leader_stays_while_links_flap_and_every_batch_needs_a_complaint() {
-    let mut cluster = start_cluster(true);
+    let mut cluster = start_cluster(&[]);
     let (view, flapping_host, late_peers) = (
         cluster.get_view(),
         cluster.get_leader(1),
@@ -152,4 +158,31 @@ fn correct_leader_stays_while_links_flap_and_every_batch_needs_a_complaint() {
     });
     assert_eq!(measure_term(&mut cluster, flapping_host, &late_peers), None);
     assert_eq!(cluster.list_blame_reasons(view), []);
+}
+
+/// Each validator has a timely link within its site. Wide rounds still commit, but round 0 of another view would not.
+#[test]
+fn correct_leader_stays_while_the_links_between_three_sites_are_late() {
+    let mut cluster = start_cluster(&[]);
+    let is_remote = |first: ValidatorIndex, second: ValidatorIndex| first.0 % 3 != second.0 % 3;
+    let (view, delay) = (cluster.get_view(), Rc::new(Cell::new(Duration::ZERO)));
+    let link_delay = delay.clone();
+    cluster.filter = Box::new(move |sender, target, _| {
+        Some(link_delay.get() * u32::from(is_remote(sender, target)))
+    });
+    for delay_ms in (0..=220).step_by(10) {
+        delay.set(milliseconds(delay_ms));
+        let round_trip = Some(2 * (cluster.control_delay + delay.get()));
+        for index in cluster.list_validators() {
+            for peer in
+                (cluster.list_validators().into_iter()).filter(|&peer| is_remote(index, peer))
+            {
+                cluster.apply_input(index, Input::LinkMeasured { peer, round_trip });
+            }
+        }
+        cluster.run_for(milliseconds(20));
+    }
+    cluster.run_for(milliseconds(30_000));
+    assert_eq!(cluster.get_view(), view);
+    cluster.wait_for_new_block(milliseconds(3_000));
 }

@@ -118,7 +118,6 @@ fn create_consensus_config(
         lazy_delay: Duration::from_millis(context.config.acknowledgement_delay_ms),
         staggers_locks: context.config.staggered_locks,
         long_stall: mesh_config.get_max_stall(),
-        has_sustained_deadline: context.config.sustained_deadline,
         ..defaults
     }
 }

@@ -152,7 +152,6 @@ impl Host {
             lazy_delay: scenario.lazy_delay.min(scenario.get_delta() / 2),
             long_stall: LONG_STALL_DELTAS * scenario.get_delta(),
             max_stall: scenario.max_stall,
-            has_sustained_deadline: true,
             removed_rules: scenario.removed_rules,
             is_lottery_rigged: scenario.first_byzantine_view.is_some(),
             ..Config::new(scenario.parameters)
