@@ -138,6 +138,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Faults of the clients and the status that had one cause each](client-and-operator-faults.md)
 - [Monitoring that is right during an incident](monitoring.md)
 - [One rule for how many more may fail](spare-count.md)
+- [Guessing nothing, and checking the host](safe-defaults.md)
 
 ## Verification
 

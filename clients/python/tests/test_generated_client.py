@@ -1,17 +1,16 @@
 """A plain gRPC channel that is built as "Authenticating a validator" in docs/formats.md says."""
 
 import ssl
+import tomllib
 from pathlib import Path
 
 import grpc
 from conftest import run_devnet
 
-from vatrena import Genesis
-
 
 def list_api_addresses(directory: Path) -> list[str]:
-    genesis = Genesis.load_file(directory / "genesis.toml")
-    return [validator.api_address for validator in genesis.validators]
+    genesis = tomllib.loads((directory / "genesis.toml").read_text())
+    return [validator["api_address"] for validator in genesis["validator"]]
 
 
 def fetch_certificate(address: str) -> str:

@@ -4,6 +4,7 @@ import json
 import subprocess
 import uuid
 from dataclasses import replace
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -257,3 +258,16 @@ def test_payment_of_an_earlier_release_is_found_and_returned(binary: str, tmp_pa
         key = SecretKey.load_file(tmp_path / f"keys/{payment.payee}.key")
         assert client.find_follow_up(receipt, FollowUp.RETURN) is None
         assert client.return_payment(key, receipt, reference="R", reason="FOCR").is_settled
+
+
+def test_an_acceptance_time_needs_a_zone(devnet: Path) -> None:
+    with Client(devnet / "genesis.toml") as client, pytest.raises(FormatError, match="tzinfo"):
+        client.reserve_payment(
+            SecretKey.load_file(devnet / "keys/alice.key"),
+            payer="alice",
+            payee="bob",
+            amount="1",
+            currency="EUR",
+            details=PaymentDetails(0, uuid.uuid4()),
+            accepted_at=datetime.fromisoformat("2027-10-31T02:20:00"),
+        )

@@ -309,3 +309,39 @@ fn a_node_is_alive_and_not_ready_during_a_long_start() {
     .assert_contains("the node is starting");
     assert!(!node.read_output().contains("the node has started"));
 }
+
+#[test]
+fn a_node_of_a_real_network_warns_about_its_keys_and_a_missing_store() {
+    let devnet = create_stopped_network();
+    let directory = devnet.get_directory();
+    fs::rename(directory.join("keys"), directory.join("validator-0/keys")).unwrap();
+    let genesis = devnet.read_file("validator-0/genesis.toml");
+    for (host, is_warned) in [("127.0.0.1", false), ("localhost", true)] {
+        devnet.write_file(
+            "validator-0/genesis.toml",
+            genesis.replace("127.0.0.1", host),
+        );
+        let command = create_command(
+            directory,
+            &format!("{NODE_ARGUMENTS} --allow-volatile-data"),
+        );
+        let output = start_node(&devnet, command).read_output();
+        for warning in [
+            "member-0.key can move",
+            "issuer-eur.key can move",
+            "no [store]",
+        ] {
+            assert_eq!(output.contains(warning), is_warned, "{output}");
+        }
+    }
+}
+
+#[test]
+fn a_node_logs_a_refused_handshake() {
+    let devnet = Devnet::start(1);
+    let mut stream = TcpStream::connect(("127.0.0.1", devnet.base_port + 2)).unwrap();
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    wait_until("the handshake is logged", || {
+        (devnet.read_file("validator-0/node.log")).contains("the TLS handshake of a client")
+    });
+}

@@ -22,6 +22,7 @@ pub fn run_service(directory: &Path, is_volatility_allowed: bool) -> Result<()> 
     host::fit_memory_bounds(&mut config, host::read_memory_limit_mib()?);
     host::check_durability(&directory, is_volatility_allowed)?;
     host::restrict_directory(&directory.get_data_directory());
+    host::log_deployment_risks(&directory, &config);
     let create_hooks = || Hooks {
         operator_listener: (listener.as_ref()).and_then(|listener| listener.try_clone().ok()),
         ..Hooks::default()

@@ -1,5 +1,6 @@
 //! The shard threads, and the accept loop that distributes connections over them.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{
     hash::{BuildHasher, RandomState},
     net::{IpAddr, SocketAddr},
@@ -145,9 +146,23 @@ async fn accept_connections(api: Arc<ApiState>, mut acceptor: Acceptor) {
             if let Err(error) =
                 serve_connection(&connection_api, shard_index, stream, source, lease).await
             {
-                tracing::debug!("client connection from {address} ended: {error:#}");
+                log_connection_error(address, &error);
             }
             drop(permit);
         });
+    }
+}
+
+/// Warns about a refused TLS handshake at most once a minute, since anyone who reaches the port can cause one.
+fn log_connection_error(address: impl std::fmt::Display, error: &anyhow::Error) {
+    static LAST_WARNING_MINUTE: AtomicU64 = AtomicU64::new(0);
+    let cause = error.downcast_ref().and_then(std::io::Error::get_ref);
+    let minute = vatrena_runtime::get_unix_time_ms() / 60_000;
+    if cause.is_some_and(|cause| cause.is::<tokio_rustls::rustls::Error>())
+        && LAST_WARNING_MINUTE.swap(minute, Relaxed) != minute
+    {
+        tracing::warn!("the TLS handshake of a client at {address} has failed: {error:#}");
+    } else {
+        tracing::debug!("client connection from {address} ended: {error:#}");
     }
 }

@@ -1,13 +1,13 @@
 //! The file systems and the mode of `data/`.
 
 use std::fs::{self, Permissions};
-use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use procfs::process::{MountInfo, Process};
 
+use super::deployment::is_local_network;
 use crate::config::{NodeDirectory, read_genesis};
 
 /// Fails if `fsync` persists nothing in a part of the data directory. With `is_volatility_allowed`, or on a
@@ -34,12 +34,8 @@ pub(crate) fn check_durability(
         mount.mount_point.display()
     );
     let genesis = read_genesis(&directory.get_genesis_path())?;
-    let is_local = genesis.validators.iter().all(|validator| {
-        (validator.control_address.parse())
-            .is_ok_and(|address: SocketAddr| address.ip().is_loopback())
-    });
     ensure!(
-        is_volatility_allowed || is_local,
+        is_volatility_allowed || is_local_network(&genesis),
         "{cause}; move it to a disk, or pass --allow-volatile-data for a test"
     );
     tracing::warn!("{cause}");

@@ -1,6 +1,7 @@
 //! What a service checks and restricts on its host before it reads a key or writes a file.
 
 mod data_directory;
+mod deployment;
 mod memory;
 
 use anyhow::{Context, Result};
@@ -8,6 +9,7 @@ use rustix::fs::Mode;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior, umask};
 
 pub(crate) use self::data_directory::{check_durability, restrict_directory};
+pub(crate) use self::deployment::log_deployment_risks;
 pub(crate) use self::memory::fit_memory_bounds;
 pub use self::memory::read_memory_limit_mib;
 
