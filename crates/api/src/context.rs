@@ -8,8 +8,8 @@ use vatrena_runtime::{
     QueueReceiver, SharedWatch, Supervisor, WatchReader,
     stages::StageLatencies,
     watch::{
-        AssembledBytes, BulkRoundTripMicros, ConnectedValidatorCount, ExecutedHeight,
-        FinalizedHeight,
+        BulkRoundTripMicros, ConnectedValidatorCount, ExecutedHeight, FinalizedHeight,
+        OwnUncertifiedBytes, OwnWindowBytes,
     },
 };
 use vatrena_storage::FinalizedLog;
@@ -54,7 +54,8 @@ pub struct ApiContext {
     pub executed_height: WatchReader<ExecutedHeight>,
     pub connected_count: WatchReader<ConnectedValidatorCount>,
     pub bulk_round_trip: WatchReader<BulkRoundTripMicros>,
-    pub assembled_bytes: WatchReader<AssembledBytes>,
+    pub own_window: WatchReader<OwnWindowBytes>,
+    pub own_uncertified: WatchReader<OwnUncertifiedBytes>,
     pub stages: Arc<StageLatencies>,
     pub metrics: Arc<ApiMetrics>,
     /// Supplies every field but `has_complete_log`, `is_caught_up` and `lacks_disk_space`.

@@ -16,8 +16,8 @@ mod feed_hedging;
 pub mod simulation;
 
 pub use admission::{
-    AdmissionLimits, AdmissionWindow, LaneProgress, LedgerProgress, OVERLOAD_RETRY_AFTER,
-    SETTLEMENT_DELAY, TARGET_SETTLEMENT_DELAY, TRANSACTION_OVERHEAD_BYTES,
+    AdmissionLimits, AdmissionWindow, LATE_SETTLEMENT_DELAY, LaneProgress, OVERLOAD_RETRY_AFTER,
+    SETTLEMENT_DELAY, TRANSACTION_OVERHEAD_BYTES,
 };
 pub use failover::{
     Action, Attempts, Backlog, FailoverPolicy, NodeIndex, RELEASE_INTERVAL, Route, Stage,

@@ -113,7 +113,8 @@ pub(crate) fn start_subsystems(
     let (restoration_writer, is_finality_restored) = create_watch();
     let (executed_height_writer, executed_height) = create_watch();
     let (connected_count_writer, connected_count) = create_watch();
-    let (assembled_bytes_writer, assembled_bytes) = create_watch();
+    let (own_window_writer, own_window) = create_watch();
+    let (own_uncertified_writer, own_uncertified) = create_watch();
     let (round_trip_writer, bulk_round_trip) = create_watch();
     let link_budget = start_link_budget(supervisor, config, &hooks)?;
     if config.disk_budget_mib.is_some() {
@@ -228,7 +229,8 @@ pub(crate) fn start_subsystems(
             freshness: to_freshness.clone(),
         },
         BulkWatches {
-            assembled_bytes: assembled_bytes_writer,
+            own_window: own_window_writer,
+            own_uncertified: own_uncertified_writer,
             connected_count: connected_count_writer,
             round_trip: round_trip_writer,
             usage: bulk_usage,
@@ -320,7 +322,8 @@ pub(crate) fn start_subsystems(
         executed_height,
         connected_count,
         bulk_round_trip,
-        assembled_bytes,
+        own_window,
+        own_uncertified,
         stages: status.stages.clone(),
         metrics: status.api.clone(),
         read_readiness: Box::new({

@@ -21,9 +21,13 @@ pub struct IsFinalityRestored(pub bool);
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ExecutedHeight(pub Height);
 
-/// The bytes of the blocks that the node has assembled since its start.
+/// The size of the own lane's window.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct AssembledBytes(pub u64);
+pub struct OwnWindowBytes(pub u64);
+
+/// The bytes of the own lane's batches above the newest result certificate.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct OwnUncertifiedBytes(pub u64);
 
 /// The validators to which the node has a bulk connection, and the node itself if it is one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -7,10 +7,7 @@ mod pipeline;
 use std::time::Duration;
 
 use pipeline::{Behavior, Pipeline};
-use vatrena_load_control::{
-    TARGET_SETTLEMENT_DELAY,
-    simulation::{LoadReport, OfferedLoad, SimulatedClients, TICK},
-};
+use vatrena_load_control::simulation::{LoadReport, OfferedLoad, SimulatedClients, TICK};
 
 /// Payments a second. Each client group then sees about as many as a load process of the main workload.
 const CAPACITY: f64 = 10_000.0;
@@ -225,6 +222,18 @@ fn healthy_network_refuses_nothing_and_keeps_its_clients_from_the_first_second()
 }
 
 #[test]
+fn tenfold_rise_of_the_load_below_the_capacity_gets_no_refusal() {
+    let load = [vec![0.08; 8], vec![0.8; 4]].concat();
+    let scenario = Scenario {
+        skew: 0.0,
+        ..create_scenario(4, load)
+    };
+    // Each lane's load rises from 0.8 to 8 MB/s, which the minimum window does not cover.
+    let report = scenario.run_loop("burst", |pipeline, _| pipeline.scale_bytes(4));
+    assert_eq!(report.refusal_count, 0);
+}
+
+#[test]
 fn member_with_more_clients_than_its_uplink_carries_sheds_them() {
     let scenario = Scenario {
         skew: 1.6,
@@ -283,12 +292,14 @@ fn mass_crash_with_a_view_change_refuses_little() {
 }
 
 /// Offers twice what the slowest needed validator executes for 40 s, and returns the longest settlement lag.
-fn check_slow_execution(has_equal_executors: bool) -> Duration {
+/// The links have `link_factor` times their usual rate.
+fn check_slow_execution(has_equal_executors: bool, link_factor: f64) -> Duration {
     const DURATION_S: usize = 40;
     let execution_rate = 0.3 * CAPACITY;
     let scenario = create_scenario(4, vec![0.6; DURATION_S]);
     let (report, pipeline) = scenario.run_pipeline("slow execution", |pipeline, _| {
         pipeline.execution_rate = execution_rate;
+        pipeline.link_bytes_per_second *= link_factor;
         pipeline.has_equal_executors = has_equal_executors;
     });
     for start in (FAULT_TIME_S..DURATION_S).step_by(6) {
@@ -305,14 +316,16 @@ fn check_slow_execution(has_equal_executors: bool) -> Duration {
 
 #[test]
 fn admission_follows_the_slowest_executor_of_the_quorum() {
-    let lag = check_slow_execution(false);
-    // The lease at this Δ.
-    assert!(lag < Duration::from_secs(8), "{lag:?}");
+    for link_factor in [1.0, 100.0] {
+        let lag = check_slow_execution(false, link_factor);
+        // The lease at this Δ.
+        assert!(lag < Duration::from_secs(8), "{lag:?}");
+    }
 }
 
 #[test]
 fn validators_that_are_all_short_of_cpu_time_keep_their_executors_busy() {
-    let lag = check_slow_execution(true);
+    let lag = check_slow_execution(true, 1.0);
     assert!(lag <= Duration::from_secs(2), "{lag:?}");
 }
 
@@ -323,17 +336,17 @@ fn crash_two_validators(pipeline: &mut Pipeline) {
 }
 
 #[test]
-fn lanes_that_take_over_clients_admit_the_load_while_settlement_pauses_for_the_target_delay() {
+fn lanes_that_take_over_clients_admit_the_load_while_settlement_pauses_for_five_seconds() {
     let scenario = create_scenario(5, vec![0.4; FAULT_RUN_S]);
     let report = scenario.run_loop("crash and catch-up", |pipeline, now| {
         crash_two_validators(pipeline);
-        pipeline.settlement_paused_until = now + TARGET_SETTLEMENT_DELAY;
+        pipeline.settlement_paused_until = now + Duration::from_secs(5);
     });
     let p99_ms = report.get_commit_p99_ms(FAULT_TIME_S + 1..FAULT_RUN_S);
     assert!(p99_ms <= 500, "the commit p99 is {p99_ms} ms");
 }
 
-/// A known issue: admission bounds the unsettled bytes, also while the cause is a catch-up that will end.
+/// A known issue: the lane windows bound the unsettled bytes, also while the cause is a catch-up that will end.
 #[test]
 #[should_panic(expected = "commits pause during the catch-up")]
 fn lanes_that_take_over_clients_admit_the_load_during_a_catch_up_of_eight_seconds() {

@@ -20,7 +20,7 @@ use vatrena_replica::{
 use vatrena_runtime::{
     QueueSender, SharedWatch,
     stages::Stage,
-    watch::{AssembledBytes, BulkRoundTripMicros, ConnectedValidatorCount},
+    watch::{BulkRoundTripMicros, ConnectedValidatorCount, OwnUncertifiedBytes, OwnWindowBytes},
 };
 use vatrena_storage::{BatchWriter, LocalSegmentMeter, Location, TierReport};
 use vatrena_types::{BlockHeader, MemberStatus, PeerIndex, SignedBatchHeader};
@@ -194,6 +194,11 @@ impl Driver {
             });
             while let Some(action) = self.plane.poll_action() {
                 self.perform_action(now, action)?;
+            }
+            if let Some(usage) = self.plane.get_lanes().get_own_window_usage() {
+                (self.watches.own_window).set_value(OwnWindowBytes(usage.window_bytes));
+                (self.watches.own_uncertified)
+                    .set_value(OwnUncertifiedBytes(usage.uncertified_bytes));
             }
             // Frames must not wait for the round.
             self.mesh.flush_frames();
@@ -430,7 +435,6 @@ impl Driver {
                 .add(header.transaction_count.into());
             status.assembled_bytes.add(header.size_bytes.into());
         }
-        (self.watches.assembled_bytes).set_value(AssembledBytes(status.assembled_bytes.get()));
         let counts = batches
             .iter()
             .map(|(signed, _)| u64::from(signed.header.transaction_count));

@@ -23,7 +23,7 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{
     QueueReceiver, QueueSender, SharedWatch, Supervisor, WatchWriter,
-    watch::{AssembledBytes, BulkRoundTripMicros, ConnectedValidatorCount},
+    watch::{BulkRoundTripMicros, ConnectedValidatorCount, OwnUncertifiedBytes, OwnWindowBytes},
 };
 use vatrena_storage::FinalizedLog;
 use vatrena_types::{Batch, Committee};
@@ -62,7 +62,8 @@ pub(crate) struct BulkQueues {
 }
 
 pub(crate) struct BulkWatches {
-    pub assembled_bytes: WatchWriter<AssembledBytes>,
+    pub own_window: WatchWriter<OwnWindowBytes>,
+    pub own_uncertified: WatchWriter<OwnUncertifiedBytes>,
     pub connected_count: WatchWriter<ConnectedValidatorCount>,
     pub round_trip: WatchWriter<BulkRoundTripMicros>,
     pub usage: UsageMeter,
