@@ -36,3 +36,11 @@ It pauses while no link at all is timely, since the validator itself is then slo
 The first version halted a slow network in which nobody lied. With three sites and 195 to 220 ms between them, each validator kept a timely link within its site, and saw its neighbor's complaints long before the
 leader did. All blamed. Round 0 of the next view is narrow, and a vote needs a recently timely quorum, so nothing committed any more: 203 batches of one lane in 30 s, against 1,430 without the budget.
 The budget now also pauses after 10Δ without a timely quorum. A censor can therefore stay while a validator that the blames need is untimely for good, but that is a fault beyond f.
+
+## Why a correct leader was replaced on hosts
+
+Of thirteen runs on 64 hosts, with 0.7.0 and with voter sets, one replaced a leader that had not been stopped and did not lie. That was `main-hang`, 1.2 s after 31 paused validators resumed. The leader's host had a steal of
+over 45%, its control thread took 0.55 cores for the reconnections, and it made 13 blocks in that second instead of 20. It was late, so its 31 blames for complaints were right.
+
+Five further blames were wrong. Resumed validators had read the closure of the leader's connection before those of their other peers, had found the leader silent beside a live quorum, and signed that blame once their
+recovery had ended. Byzantine validators could keep such blames. A recovering validator no longer judges the leader's silence, which costs nothing, since it signs no blame until the recovery ends.

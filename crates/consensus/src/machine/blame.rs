@@ -106,8 +106,8 @@ impl Consensus {
         Some(self.view.activated_at? + entry_delay)
     }
 
-    /// The sustained budget. The other deadlines restart whenever the links to a quorum become timely again. If f validators answer
-    /// probes late, one flapping link does that everywhere, and a censor would stay for as long as it flaps.
+    /// The sustained budget. The other deadlines restart whenever the links to a quorum become timely again. If f
+    /// validators answer probes late, one flapping link does that everywhere, and a censor would stay meanwhile.
     fn find_sustained_censorship(&mut self) -> Option<BlameReason> {
         let duty = self.find_sustained_duty();
         let deadline = duty.map_or(self.clock.now + IDLE_BLOCK_INTERVAL, |(deadline, _)| {
@@ -154,9 +154,11 @@ impl Consensus {
     }
 
     /// Returns whether the leader is not live, although it has had 3Δ since a quorum was. The barrier shows
-    /// which other connections closed with the leader's, so that none of those peers is nominated.
+    /// which other connections closed with the leader's, so that none of those peers is nominated. During a recovery,
+    /// the connection may have closed for an own stall.
     fn is_leader_silent(&mut self) -> bool {
         !self.is_leader_live()
+            && self.recovery.is_none()
             && self.has_timed_out(Duration::ZERO, self.settings.get_silence_timeout())
             && self
                 .clock

@@ -210,3 +210,32 @@ fn an_owner_polls_lower_batches_while_no_quorum_attests_its_announced_tip() {
     });
     assert_eq!(Vec::from_iter(polled_heights.take(5)), [8, 4, 2, 1, 8]);
 }
+
+/// After a long stall, old messages keep the other peers live while the closure of the leader's connection is read.
+#[test]
+fn leader_that_disconnects_during_a_recovery_is_blamed_only_if_it_does_not_return() {
+    for returns in [true, false] {
+        let (mut subject, block) = propose_first_block();
+        subject.receive_lock(&block);
+        subject.receive_commit_certificate(&block);
+        subject.advance_time(200);
+        let leader = subject.machine.get_status().leader;
+        subject.skip_time(3_000);
+        subject.receive_echoes(6, &block);
+        subject.apply_input(Input::Disconnected(leader));
+        subject.advance_time(10);
+        subject.connect_peers();
+        let answer = Message::StateEnd {
+            nonce: 1,
+            source: StateSource::Current,
+        };
+        subject.receive_from_peers(6, &answer);
+        if !returns {
+            subject.apply_input(Input::Disconnected(leader));
+            subject.silent_peer = Some(leader);
+        }
+        subject.advance_time(250);
+        assert!(!subject.machine.get_status().is_recovering);
+        assert_eq!(list_blamed_views(&subject).is_empty(), returns);
+    }
+}

@@ -25,6 +25,8 @@ pub struct Subject {
     pub actions: Vec<Action>,
     pub completes_syncs: bool,
     pub passes_barriers: bool,
+    /// It sends no heartbeats.
+    pub silent_peer: Option<ValidatorIndex>,
     pub config: Config,
     elapsed_ms: u64,
     pub pending_sync: Option<SyncToken>,
@@ -77,6 +79,7 @@ impl Subject {
             actions: Vec::new(),
             completes_syncs: true,
             passes_barriers: true,
+            silent_peer: None,
             config,
             elapsed_ms: 0,
             wall_step_ms: 0,
@@ -182,14 +185,16 @@ impl Subject {
             self.elapsed_ms += 1;
             if self.elapsed_ms.is_multiple_of(25) {
                 let view = self.machine.get_status().view;
-                self.receive_from_peers(
-                    6,
-                    &Message::Heartbeat {
+                for peer in self.list_peers() {
+                    let message = Message::Heartbeat {
                         view,
                         finalized_height: Height(0),
                         phase: Phase::Voting,
-                    },
-                );
+                    };
+                    if self.silent_peer != Some(peer) {
+                        self.apply_input(Input::Message { peer, message });
+                    }
+                }
             }
             if self.machine.get_next_deadline() <= self.get_time().monotonic {
                 self.apply_input(Input::Tick);
