@@ -72,6 +72,9 @@ const MAX_RETRIED_DELAY_SHARE: f64 = 0.5;
 const NARROW_LINK_UPDATE_COUNT: u32 = 100;
 /// The factor on the total's target on such a link. At the full target, each of its queues peaks near Δ.
 const NARROW_TARGET_FACTOR: f64 = 0.7;
+/// The total's jitter is at least this multiple of the median of this many updates.
+const RECENT_JITTER_FACTOR: f64 = 2.0;
+const RECENT_JITTER_UPDATE_COUNT: usize = 9;
 /// Per update, so that a queue that was mistaken for the base delay is found again.
 const BASE_DELAY_DECAY: f64 = 0.998;
 
@@ -492,11 +495,20 @@ impl Limit {
     }
 
     /// Returns the mean second difference of the delay. A queue changes smoothly, and noise does not.
+    /// The total keeps its cuts, so it also uses the latest updates alone: a host's noise begins with its load.
     fn compute_jitter_s(&mut self) -> f64 {
         let windows = self.history.make_contiguous().array_windows();
         let differences = windows
             .map(|[third, second, first]| third.delay_s - 2.0 * second.delay_s + first.delay_s);
-        differences.map(f64::abs).sum::<f64>() / HISTORY_UPDATE_COUNT as f64
+        let differences = differences.map(f64::abs);
+        let mean_s = differences.clone().sum::<f64>() / HISTORY_UPDATE_COUNT as f64;
+        if self.tuning.retries_estimate {
+            return mean_s;
+        }
+        // The median ignores the few corners of a queue.
+        let mut recent_s = Vec::from_iter(differences.take(RECENT_JITTER_UPDATE_COUNT));
+        recent_s.sort_unstable_by(f64::total_cmp);
+        mean_s.max(RECENT_JITTER_FACTOR * recent_s[RECENT_JITTER_UPDATE_COUNT / 2])
     }
 
     /// Returns the highest rate of a burst that has caused no queue.

@@ -128,6 +128,29 @@ fn limit_returns_within_twenty_seconds_after_the_delays_of_a_starved_host() {
     );
 }
 
+/// An idle host loses no CPU time, so its history has no jitter when the load begins.
+#[test]
+fn ledger_keeps_its_rate_on_a_host_that_starves_as_the_load_begins() {
+    const START_MS: usize = 15_000;
+    for first_index in (0..RECORDED_DELAYS_MS.len()).step_by(3) {
+        let get_delay_ms = |time_ms: usize| {
+            let index = time_ms.checked_sub(START_MS)? / 100 + first_index;
+            Some(f64::from(
+                RECORDED_DELAYS_MS[index % RECORDED_DELAYS_MS.len()],
+            ))
+        };
+        let trace = simulate_link(45, |time_ms| Conditions {
+            capacity: get_delay_ms(time_ms).map_or(1.0, |delay_ms| (40.0 / delay_ms).min(1.0)),
+            buffer_ms: 0.0,
+            demands: [if time_ms < START_MS { 0.001 } else { 0.31 }, 0.0, 0.0],
+            external_delay_ms: get_delay_ms(time_ms + FEEDBACK_LAG_MS).unwrap_or(0.0),
+            ..HEALTHY
+        });
+        let backlog_ms = trace.get_max(15..45, |step| step.live_backlog_ms);
+        assert!(backlog_ms < 1_500.0, "{first_index}: {backlog_ms}");
+    }
+}
+
 #[test]
 fn limit_returns_within_half_a_minute_after_a_queue_although_it_is_unused() {
     let trace = simulate_link(60, |time_ms| Conditions {
