@@ -131,3 +131,104 @@ impl SocketInput {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[derive(Clone, Debug)]
+    enum Step {
+        WriteSegment {
+            size_bytes: usize,
+        },
+        /// It begins this far before the end of the known bytes, or behind it.
+        InsertDatagram {
+            overlap_bytes: isize,
+            size_bytes: usize,
+        },
+        Read {
+            buffer_bytes: usize,
+        },
+        FillSpool {
+            max_bytes: usize,
+        },
+        ConsumeRetainedByte,
+    }
+
+    fn create_step() -> impl Strategy<Value = Step> {
+        prop_oneof![
+            (1..40_usize).prop_map(|size_bytes| Step::WriteSegment { size_bytes }),
+            (-5..20_isize, 0..40_usize).prop_map(|(overlap_bytes, size_bytes)| {
+                Step::InsertDatagram {
+                    overlap_bytes,
+                    size_bytes,
+                }
+            }),
+            (1..50_usize).prop_map(|buffer_bytes| Step::Read { buffer_bytes }),
+            (0..50_usize).prop_map(|max_bytes| Step::FillSpool { max_bytes }),
+            Just(Step::ConsumeRetainedByte),
+        ]
+    }
+
+    fn list_stream_bytes(start: usize, size_bytes: usize) -> Vec<u8> {
+        Vec::from_iter((start..start + size_bytes).map(|offset| (offset % 251) as u8))
+    }
+
+    proptest! {
+        #[test]
+        fn any_mix_of_segments_and_datagrams_yields_the_stream_once(
+            steps in prop::collection::vec(create_step(), 0..80),
+            retains_last_byte: bool,
+        ) {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let mut sender = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            sender.set_nodelay(true).unwrap();
+            let (stream, _) = listener.accept().unwrap();
+            stream.set_nonblocking(true).unwrap();
+            let stream = TcpStream::from_std(stream);
+            let mut input = SocketInput { retains_last_byte, ..SocketInput::default() };
+            let (mut written_bytes, mut known_bytes, mut output) = (0, 0, Vec::<u8>::new());
+            let mut read_input = |input: &mut SocketInput, buffer_bytes| {
+                let mut buffer = vec![0; buffer_bytes];
+                let byte_count = input.read_bytes(&stream, &mut buffer).ok()?;
+                output.extend(&buffer[..byte_count]);
+                Some(byte_count)
+            };
+            for step in steps {
+                match step {
+                    Step::WriteSegment { size_bytes } => {
+                        sender.write_all(&list_stream_bytes(written_bytes, size_bytes)).unwrap();
+                        (written_bytes, input.is_readable) = (written_bytes + size_bytes, true);
+                    }
+                    Step::InsertDatagram { overlap_bytes, size_bytes } => {
+                        let offset = usize::saturating_add_signed(known_bytes, -overlap_bytes);
+                        let is_new = input.insert_bytes(offset as u64, &list_stream_bytes(offset, size_bytes));
+                        prop_assert_eq!(is_new, (offset..offset + size_bytes).contains(&known_bytes));
+                    }
+                    Step::Read { buffer_bytes } => prop_assert_ne!(read_input(&mut input, buffer_bytes), Some(0)),
+                    Step::FillSpool { max_bytes } => input.fill_spool(&stream, max_bytes),
+                    Step::ConsumeRetainedByte => input.consume_retained_byte(&stream),
+                }
+                known_bytes = input.received_bytes as usize + input.spool.len();
+                // A barrier would wait forever for more.
+                let arrived_bytes = input.received_bytes + input.get_unread_bytes(&stream).unwrap();
+                prop_assert!(arrived_bytes as usize <= known_bytes.max(written_bytes));
+            }
+            let total_bytes = known_bytes.max(written_bytes);
+            sender.write_all(&list_stream_bytes(written_bytes, total_bytes - written_bytes)).unwrap();
+            drop(sender);
+            // A barrier waits for every byte that TCP has delivered.
+            while input.received_bytes + input.get_unread_bytes(&stream).unwrap() < total_bytes as u64 {}
+            (input.is_closing, input.is_readable) = (true, true);
+            while read_input(&mut input, 7) != Some(0) {
+                input.is_readable = true;
+            }
+            prop_assert_eq!(output, list_stream_bytes(0, total_bytes));
+        }
+    }
+}
