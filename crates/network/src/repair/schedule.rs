@@ -1,7 +1,7 @@
 //! Decides which bytes of a TCP stream are repeated, and when. `journal/lost-control-packets.md` has the measurements.
 //!
 //! A receiver delays an acknowledgement by up to 40 ms, so its absence shows a loss only late. A link without a
-//! recent loss waits for that, and so sends no datagram. A *lossy* link repeats a write after about one round trip.
+//! recent loss waits for that, and so sends no datagram. A *lossy* link waits only for the usual time of one.
 //! Either repeats it again every Δ/5, until it is acknowledged or Δ old.
 
 use std::collections::VecDeque;
@@ -109,18 +109,18 @@ impl RepeatSchedule {
 
 /// Returns the time from a write to its first repetition. With Δ, there is none.
 fn compute_timeout(delta: Duration, state: TcpState, is_lossy: bool) -> Duration {
-    // More packets would only slow a congested link or an overloaded host further.
-    if state.mean_ack_time > delta + MAX_ACK_DELAY {
+    // Later acknowledgements show a queue or an overloaded host, which more packets would only slow further.
+    let ack_time = state.mean_ack_time + state.ack_time_deviation;
+    if ack_time > state.min_round_trip + MAX_ACK_DELAY + delta / 10 {
         return delta;
     }
     if !is_lossy {
-        let usual_ack_time = state.mean_ack_time + 2 * state.ack_time_deviation;
-        return (usual_ack_time.max(state.min_round_trip + MAX_ACK_DELAY)).min(delta);
+        let timeout = ack_time + state.ack_time_deviation;
+        return (timeout.max(state.min_round_trip + MAX_ACK_DELAY)).min(delta);
     }
-    let interval = delta / REPETITIONS_PER_DELTA;
     // On a long link, only a repetition that precedes the acknowledgement can arrive in time.
     let max_timeout = delta.saturating_sub(state.min_round_trip / 2) / 2;
-    ((state.min_round_trip + interval / 4).min(max_timeout)).max(interval)
+    (ack_time.min(max_timeout)).max(delta / REPETITIONS_PER_DELTA)
 }
 
 #[cfg(test)]
@@ -180,14 +180,14 @@ mod tests {
     }
 
     #[test]
-    fn lossy_link_repeats_after_a_round_trip_until_the_acknowledgement() {
-        assert_eq!(list_repetitions(create_state(30, 1, 0), START, 31), []);
+    fn lossy_link_repeats_after_the_usual_time_of_an_acknowledgement() {
+        assert_eq!(list_repetitions(create_state(10, 1, 0), START, 35), []);
         assert_eq!(
-            list_repetitions(create_state(30, 1, 0), START, 60),
+            list_repetitions(create_state(10, 1, 0), START, 60),
             [36, 56]
         );
         assert_eq!(
-            list_repetitions(create_state(30, 1, 0), START, 999),
+            list_repetitions(create_state(10, 1, 0), START, 999),
             [36, 56, 76, 96]
         );
     }
@@ -210,9 +210,10 @@ mod tests {
     }
 
     #[test]
-    fn congested_link_gets_no_repetitions() {
+    fn overloaded_host_gets_no_repetitions() {
         let state = TcpState {
-            mean_ack_time: 2 * DELTA,
+            mean_ack_time: Duration::from_millis(50),
+            ack_time_deviation: Duration::from_millis(25),
             ..create_state(10, 1, 0)
         };
         assert_eq!(list_repetitions(state, START, 999), []);
