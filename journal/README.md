@@ -171,6 +171,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [A model's review of state transfer](state-transfer-review.md)
 - [Review of replaced fault tests and of freshness](replaced-fault-tests-review.md)
 - [Review of epoch entry and of signature checks before execution](review-of-epoch-entry-and-signatures.md)
+- [A model's review of the new rules and the replaced tests of 0.8.0](review-of-the-rules-of-0.8.0.md)
 - [Enumerating submissions against the identity rule](payment-enumeration.md)
 - [The three results of a lookup](lookup-results.md)
 
