@@ -26,6 +26,7 @@ pub struct ExecutionContext {
     pub id_filter_bytes: u64,
     /// For the payments' signatures, while the node is a validator.
     pub signature_verifier: crate::SignatureVerifier,
+    pub verification_queue: Arc<crate::VerificationQueue>,
     pub log: Arc<FinalizedLog>,
     pub finalized_height: WatchReader<FinalizedHeight>,
     pub is_finality_restored: WatchReader<IsFinalityRestored>,

@@ -41,6 +41,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod validity;
+mod verification_queue;
 mod verified_blocks;
 mod volume;
 
@@ -74,6 +75,7 @@ pub use self::{
     resolutions::ReserveReader,
     settlements::{LookupError, Settlements},
     signature_verifier::{SignatureVerifier, VerifierSetting},
+    verification_queue::VerificationQueue,
 };
 use self::{
     executor::Backlog, signatures::SignatureChecker, snapshot::SnapshotVersions,
@@ -247,7 +249,7 @@ fn start_with_increments(
         queues.bulk.clone(),
     )?;
     let validity = Arc::new(Validity::new(context, &shared, queues.control.clone()));
-    let checker = SignatureChecker::start_threads(context, validity.clone())?;
+    let checker = SignatureChecker::start_threads(context, &shared, validity.clone())?;
     let chunks = reader::start_thread(context, &shared, checker, height + 1)?;
     let snapshots = snapshot::start_thread(context, &shared, snapshot, transaction_count)?;
     let increments = increments::start_thread(context, &shared, increment_interval_transactions)?;

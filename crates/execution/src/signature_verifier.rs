@@ -62,24 +62,44 @@ impl SignatureVerifier {
 
     /// Returns the indexes of the invalid signatures in ascending order. Fails if the two verifiers disagree.
     pub fn find_invalid_signatures(self, checks: &[SignatureCheck<'_>]) -> Result<Vec<usize>> {
-        let Some(simd) = (self.simd).filter(|_| checks.len() >= MIN_SIMD_SIGNATURE_COUNT) else {
-            return Ok(find_invalid_signatures(checks));
-        };
-        let simd_checks = Vec::from_iter(checks.iter().map(|check| Check {
-            key: &check.key.0,
-            domain: check.domain.as_bytes(),
-            message: check.message,
-            signature: &check.signature.0,
-        }));
-        let mut random = rand::rng();
-        let is_accepted = simd.verify_batch(&simd_checks, &mut random);
-        confirm_verdict(checks, is_accepted, &mut random).with_context(|| {
-            format!(
-                "the batch verifier for {:?} is faulty. {REMEDY}",
-                simd.get_backend()
-            )
-        })
+        match self.select_simd(checks) {
+            Some(simd) => confirm_with_context(simd, checks, verify_with_simd(simd, checks)),
+            None => Ok(find_invalid_signatures(checks)),
+        }
     }
+
+    /// Returns true only if every signature is valid. A rejection is not confirmed, so it must decide no outcome.
+    pub(crate) fn accepts_all(self, checks: &[SignatureCheck<'_>]) -> Result<bool> {
+        match self.select_simd(checks) {
+            Some(simd) => Ok(verify_with_simd(simd, checks)
+                && confirm_with_context(simd, checks, true)?.is_empty()),
+            None => Ok(verify_signatures(checks)),
+        }
+    }
+
+    fn select_simd(self, checks: &[SignatureCheck<'_>]) -> Option<BatchVerifier> {
+        (self.simd).filter(|_| checks.len() >= MIN_SIMD_SIGNATURE_COUNT)
+    }
+}
+
+fn verify_with_simd(simd: BatchVerifier, checks: &[SignatureCheck<'_>]) -> bool {
+    let simd_checks = Vec::from_iter(checks.iter().map(|check| Check {
+        key: &check.key.0,
+        domain: check.domain.as_bytes(),
+        message: check.message,
+        signature: &check.signature.0,
+    }));
+    simd.verify_batch(&simd_checks, &mut rand::rng())
+}
+
+fn confirm_with_context(
+    simd: BatchVerifier,
+    checks: &[SignatureCheck<'_>],
+    is_accepted: bool,
+) -> Result<Vec<usize>> {
+    let backend = simd.get_backend();
+    confirm_verdict(checks, is_accepted, &mut rand::rng())
+        .with_context(|| format!("the batch verifier for {backend:?} is faulty. {REMEDY}"))
 }
 
 /// Returns the indexes of the invalid signatures, unless the library contradicts `is_accepted`.
@@ -153,6 +173,8 @@ mod tests {
                 (200, Vec::from_iter(0..200)),
             ] {
                 let payments = sign_payments(payment_count, &forged_indexes);
+                let is_accepted = verifier.accepts_all(&list_checks(&payments)).unwrap();
+                assert_eq!(is_accepted, forged_indexes.is_empty(), "{verifier:?}");
                 let found = verifier.find_invalid_signatures(&list_checks(&payments));
                 assert_eq!(found.unwrap(), forged_indexes, "{verifier:?}");
             }

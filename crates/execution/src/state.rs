@@ -27,6 +27,8 @@ use super::{
 /// A smaller checkpoint takes under 50 ms on one thread. Unless hashing lags, that is no reason to wake the workers,
 /// which compete with the threads that vote.
 const MIN_PARALLEL_CHANGE_COUNT: usize = 24_576;
+/// On a [starved](crate::verification_queue) host the workers only take its few cores from the threads that vote.
+const MIN_STARVED_PARALLEL_BACKLOG: usize = 8;
 
 type Changes = Vec<(AccountIndex, AccountState)>;
 
@@ -106,12 +108,13 @@ impl Shared {
     }
 
     /// Returns the root after `changes`.
-    fn hash_checkpoint(&self, changes: &Changes) -> Digest {
-        let is_lagging = self
-            .unhashed_checkpoint_count
-            .fetch_sub(1, Ordering::Relaxed)
-            > 1;
-        let workers = match is_lagging || changes.len() >= MIN_PARALLEL_CHANGE_COUNT {
+    fn hash_checkpoint(&self, changes: &Changes, is_host_starved: bool) -> Digest {
+        let unhashed_count = (self.unhashed_checkpoint_count).fetch_sub(1, Ordering::Relaxed);
+        let is_parallel = match is_host_starved {
+            true => unhashed_count >= MIN_STARVED_PARALLEL_BACKLOG,
+            false => unhashed_count > 1 || changes.len() >= MIN_PARALLEL_CHANGE_COUNT,
+        };
+        let workers = match is_parallel {
             true => &self.workers,
             false => &Workers::default(),
         };
@@ -165,7 +168,8 @@ pub fn start_thread(
                     transaction_count,
                     has_approved_change,
                 }) => {
-                    let root = shared.hash_checkpoint(&changes);
+                    let root =
+                        shared.hash_checkpoint(&changes, context.verification_queue.is_starved());
                     certifier.try_push(Input::StateHashed(create_state_header(&block, root)), 0)?;
                     incomplete_checkpoints.push_back((
                         root,

@@ -97,6 +97,10 @@ pub struct NodeConfig {
     /// What verifies the payments' signatures before execution. A follower always uses the library.
     #[serde(skip_serializing_if = "VerifierSetting::is_default")]
     pub signature_verifier: VerifierSetting,
+    /// Gives the path of live batches a higher priority, and runs few threads for execution while the host withholds
+    /// CPU time. Turn it off only to measure its effect; see `journal/wake-ups.md`.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub spare_starved_host: bool,
     /// The time that a leader's deadlines allow for one control message or sync. By default 0.4Δ, and at most Δ.
     pub hop_ms: Option<std::num::NonZeroU16>,
     /// Raises the network's `delta_ms` on this node, to restart a network whose links cannot meet it.
@@ -145,6 +149,7 @@ impl Default for NodeConfig {
             snapshot_interval_blocks: 4_096,
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
             signature_verifier: VerifierSetting::default(),
+            spare_starved_host: true,
             hop_ms: None,
             min_delta_ms: None,
             min_clock_skew_ms: None,

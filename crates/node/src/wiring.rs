@@ -205,6 +205,9 @@ pub(crate) fn start_subsystems(
         },
         finality,
     )?;
+    let verification_queue = Arc::new(vatrena_execution::VerificationQueue::new(
+        config.spare_starved_host,
+    ));
     bulk::start_threads(
         BulkContext {
             supervisor: supervisor.clone(),
@@ -215,6 +218,7 @@ pub(crate) fn start_subsystems(
             log: log.clone(),
             own_lane: own_lane.clone(),
             status: status.clone(),
+            verification_queue: verification_queue.clone(),
         },
         BulkQueues {
             input: bulk_inputs,
@@ -249,6 +253,7 @@ pub(crate) fn start_subsystems(
         directory: directory.clone(),
         membership: membership.clone(),
         id_filter_bytes: config.id_filter_mib << 20,
+        verification_queue,
         signature_verifier: vatrena_execution::SignatureVerifier::new(config.signature_verifier)?,
         snapshot_interval_blocks: config.snapshot_interval_blocks,
         log: log.clone(),

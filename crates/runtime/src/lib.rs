@@ -22,7 +22,7 @@ use std::time::SystemTime;
 
 pub use gauge::{Gauge, GaugeWriter};
 pub use queue::{QueueFull, QueueReceiver, QueueSender, QueueStatistics};
-pub use scheduling::lower_thread_priority;
+pub use scheduling::{get_thread_cpu_time, lower_thread_priority, try_raise_thread_priority};
 pub use supervisor::{STOP_CHECK_INTERVAL, Supervisor};
 pub use thread::{ThreadHandle, spawn_thread};
 pub use watch::{SharedWatch, WatchReader, WatchWriter};

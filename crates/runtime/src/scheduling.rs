@@ -1,6 +1,8 @@
 //! Hints to the kernel's scheduler.
 
-use std::io;
+use std::{io, time::Duration};
+
+use rustix::time::{ClockId, clock_gettime};
 
 /// The shortest time slice that the kernel grants.
 const SHORT_TIME_SLICE_NS: u64 = 100_000;
@@ -30,4 +32,15 @@ pub fn lower_thread_priority(nice_increment: i32) {
     if let Err(error) = rustix::process::nice(nice_increment) {
         tracing::debug!(%error, "keeping the thread's priority");
     }
+}
+
+/// Sets the nice value of the calling thread. A negative one needs `RLIMIT_NICE`.
+pub fn try_raise_thread_priority(nice_value: i32) -> io::Result<()> {
+    // On Linux, the nice value is an attribute of a thread, and `None` selects the calling one.
+    Ok(rustix::process::setpriority_process(None, nice_value)?)
+}
+
+/// Returns the time for which the calling thread has had a core.
+pub fn get_thread_cpu_time() -> Duration {
+    (clock_gettime(ClockId::ThreadCPUTime).try_into()).expect("CPU time is not negative")
 }

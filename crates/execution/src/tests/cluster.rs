@@ -41,6 +41,7 @@ pub struct TestNode {
     pub executed_height: Gauge,
     pub executed_transaction_count: Gauge,
     pub skipped_signature_count: Gauge,
+    pub verification_queue: Arc<crate::VerificationQueue>,
     pub snapshot_height: Gauge,
     /// 0 until the test sets it, as in a node that has finalized no block since its start.
     pub finalized_height: WatchWriter<FinalizedHeight>,
@@ -251,6 +252,7 @@ impl Cluster {
             let [executed_height, executed_transaction_count, snapshot_height] =
                 [(); 3].map(|()| Gauge::default());
             let skipped_signature_count = Gauge::default();
+            let verification_queue = Arc::new(crate::VerificationQueue::new(true));
             let (finalized_height, finalized_height_reader) = create_watch();
             let (is_finality_restored, restoration_reader) = create_watch();
             let context = ExecutionContext {
@@ -269,6 +271,7 @@ impl Cluster {
                 id_filter_bytes: 1 << 20,
                 signature_verifier: crate::SignatureVerifier::new(crate::VerifierSetting::Auto)
                     .unwrap(),
+                verification_queue: verification_queue.clone(),
                 snapshot_interval_blocks: self.snapshot_interval_blocks,
                 log: Arc::new(self.write_log(index)),
                 finalized_height: finalized_height_reader,
@@ -314,6 +317,7 @@ impl Cluster {
                 executed_height,
                 executed_transaction_count,
                 skipped_signature_count,
+                verification_queue,
                 snapshot_height,
                 finalized_height,
                 is_finality_restored,

@@ -1,6 +1,6 @@
 //! Signatures that a validator takes from the statements of others.
 
-use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
 use vatrena_replica::{
@@ -138,6 +138,42 @@ fn forgeries_are_found_if_no_statement_is_usable() {
         assert_eq!(get_spent_amount(&cluster, index), 0);
         assert_eq!(cluster.get_node(index).skipped_signature_count.get(), 0);
     }
+}
+
+#[test]
+fn early_checks_admit_no_forgery_of_their_own_round_or_of_a_rival_batch() {
+    let mut cluster = create_cluster();
+    let padding = sign_payments(&cluster, "bob", 0..2_048);
+    let add_forgery = |payments: &[Transaction]| [payments, &[create_forgery(&cluster)]].concat();
+    cluster.append_block(vec![
+        (1, sign_payments(&cluster, "alice", 0..100)),
+        (2, add_forgery(&padding)),
+        (3, add_forgery(&padding)),
+    ]);
+    let [valid, replaced, forged] =
+        [0, 1, 2].map(|index| Arc::new(cluster.blocks.last().unwrap().1[index].clone()));
+    let header = replaced.get_header();
+    let rival = Batch::seal_transactions(
+        &cluster.network.signers[2],
+        header.height,
+        header.parent,
+        padding,
+    );
+
+    // Alone, the node stops reading long before the last block.
+    cluster.start_nodes([0]);
+    cluster.run_until(|cluster| {
+        cluster.get_node(0).executed_height.get() >= MAX_BACKLOG_BLOCKS as u64
+    });
+    let queue = cluster.get_node(0).verification_queue.clone();
+    for round in [vec![valid, Arc::new(rival)], vec![forged]] {
+        queue.set_checks_early(true);
+        queue.offer_batches(&round);
+        cluster.run_until(|_| queue.is_idle());
+    }
+    cluster.start_nodes(1..4);
+    cluster.run_until_complete();
+    assert_eq!(get_spent_amount(&cluster, 0), 100);
 }
 
 #[test]

@@ -163,6 +163,7 @@ struct Driver {
 
 impl Driver {
     fn run_loop(mut self) -> Result<()> {
+        super::pipeline::prioritize_live_path(&self.context);
         let (mut events, mut inputs) = (Vec::new(), Vec::new());
         let mut read_meter = ReadDelayMeter::default();
         self.apply_shares(Duration::ZERO, BulkShares::default());

@@ -45,6 +45,7 @@ pub(crate) struct BulkContext {
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
     pub status: Arc<Status>,
+    pub verification_queue: Arc<vatrena_execution::VerificationQueue>,
 }
 
 pub(crate) struct BulkQueues {

@@ -68,9 +68,7 @@ impl<T> RoundPool<T> {
 
     /// Records that the bulk thread has worked on a round from `start` to `end`.
     pub fn charge_inline_time(&mut self, start: Duration, end: Duration) {
-        // A pause of the whole process says nothing about the load.
-        let time_us = ((end - start).as_micros() as u64).min(INLINE_TIME_LIMIT.get_burst_tokens());
-        self.inline_time.consume_tokens(end, time_us);
+        (self.inline_time).consume_tokens(end, (end - start).as_micros() as u64);
     }
 }
 

@@ -17,7 +17,7 @@ use vatrena_types::PeerIndex;
 
 use super::{
     BulkContext,
-    pipeline::{Completion, QUEUE_CAPACITY_BYTES},
+    pipeline::{Completion, QUEUE_CAPACITY_BYTES, prioritize_live_path},
     rounds::{ROUND_COST_BYTES, RoundPool},
     writer::WriteJob,
 };
@@ -58,8 +58,8 @@ impl Verifier {
         Ok(Self {
             origin: Instant::now(),
             pool: RoundPool::new(Duration::from_micros(context.config.verification_pool_us)),
-            live_rounds: authenticator.start_workers("batch-check", "live_batches")?,
-            catch_up_rounds: authenticator.start_workers("catch-up-check", "catch_up_batches")?,
+            live_rounds: authenticator.start_workers(false)?,
+            catch_up_rounds: authenticator.start_workers(true)?,
             authenticator,
         })
     }
@@ -142,11 +142,11 @@ struct Authenticator {
 }
 
 impl Authenticator {
-    fn start_workers(
-        &self,
-        thread_name: &str,
-        queue_name: &'static str,
-    ) -> Result<QueueSender<Vec<ReceivedBatch>>> {
+    fn start_workers(&self, is_catch_up: bool) -> Result<QueueSender<Vec<ReceivedBatch>>> {
+        let (thread_name, queue_name) = match is_catch_up {
+            false => ("batch-check", "live_batches"),
+            true => ("catch-up-check", "catch_up_batches"),
+        };
         let supervisor = &self.context.supervisor;
         let (sender, rounds) = supervisor.create_queue(queue_name, QUEUE_CAPACITY_BYTES);
         let backlog = FairScheduler::default();
@@ -154,8 +154,12 @@ impl Authenticator {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         for _ in 0..core_count.div_ceil(CORES_PER_WORKER) {
             let (worker, arrivals) = (self.clone(), arrivals.clone());
-            supervisor
-                .spawn_responsive_thread(thread_name, move |_| worker.run_worker(&arrivals))?;
+            supervisor.spawn_responsive_thread(thread_name, move |_| {
+                if !is_catch_up {
+                    prioritize_live_path(&worker.context);
+                }
+                worker.run_worker(&arrivals)
+            })?;
         }
         Ok(sender)
     }

@@ -80,8 +80,8 @@ pub(super) fn run_writer(
         }
         let locations = writer.append_batches(&batches)?;
         writer.sync_batches()?;
-        for batch in batches.drain(..) {
-            context.log.cache_batch(batch, now);
+        for batch in &batches {
+            context.log.cache_batch(batch.clone(), now);
         }
         if !tokens.is_empty() {
             context
@@ -92,6 +92,8 @@ pub(super) fn run_writer(
         for (token, location) in tokens.drain(..).zip(locations) {
             completions.try_push(Input::Synced(token, location), 0)?;
         }
+        context.verification_queue.offer_batches(&batches);
+        batches.clear();
 
         let is_stopping = context.is_stopping();
         // The reindexer adds entries without a job.

@@ -145,8 +145,7 @@ fn create_mesh_config(context: &ControlContext, membership: &Membership) -> Mesh
 
 /// Lets the calling thread run ahead of bulk work on a busy machine, if the process may do so.
 fn raise_thread_priority() {
-    // On Linux, the nice value is an attribute of a thread, and `None` selects the calling one.
-    if let Err(error) = rustix::process::setpriority_process(None, THREAD_NICE_VALUE) {
+    if let Err(error) = vatrena_runtime::try_raise_thread_priority(THREAD_NICE_VALUE) {
         tracing::info!(%error, "keeping the default thread priority; raising it needs RLIMIT_NICE");
     }
 }
