@@ -101,7 +101,8 @@ class UpgradeCampaign(ClearingCampaign):
                 raise RuntimeError(f"{node} exited with {exit_code} after {stop_signal.name}")
             self._wait_for_payments()
             options = "--threads=2", "--genesis=genesis.toml", node
-            network.run_command("audit", *options, program=str(program)).check_returncode()
+            audit = network.run_command("audit", *options, program=str(program))
+            self._findings.check_condition(audit.returncode == 0, "upgrade", str(audit))
             network.node_programs[node] = program
             network.start_node(node)
             network.wait_until_ready()
