@@ -40,6 +40,8 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Input barriers, receive costs and the handshake thread](input-barriers.md)
 - [The control transport and its cost](control-plane.md)
 - [Fewer packets and wake-ups](packets-and-wake-ups.md)
+- [The packets and bytes of the control plane, and their floor](control-packets.md)
+- [Control messages under packet loss](lost-control-packets.md)
 - [Keeping bulk data from delaying control messages](control-protection.md)
 - [Controlling the bulk rate by the delay of control messages](rate-control.md)
 - [Bulk data under packet loss](bulk-data-under-loss.md)

@@ -136,6 +136,27 @@ That was before the replay. With its rules, the first row had 0.16 and 0.26% bes
 In two logs of the fourth, the tail came from the probe after the first cut, and later queues peaked at 33 to 60 ms.
 Four more runs of the first row, with the earlier rate control and grants by peak rates, had 0.16 to 0.69%.
 
+## A host that starves when the load begins
+
+On a host with 57% steal, the total fell to 8% in the load's first second, and took 8 s to regain the ledger's rate. Later the same noise caused no cut. The target includes the jitter, which was a mean over 10 s, and an idle host has none.
+The total now also uses twice the median of the last nine updates. The model replays the recorded delays of such a host from 46 starting points:
+
+| Jitter | Backlog of live data in ms: median; 90%; longest |
+|---|---|
+| The mean of 100 updates | 381; 1,923; 2,404 |
+| **Or twice the median of 9** | **166; 674; 1,119** |
+
+With the median of 5 or 7, a queue after the capacity halves exceeded Δ. Behind real queues, three runs had 0, 309 and 0 late messages, against 46, 53 and 88.
+
+## Why catch-up still makes validators untimely
+
+**Behind an overstated link with a deep queue,** the late messages do not come from the start of catch-up. The returning validator has a backlog of *live* batches, so cuts of the background rates change nothing. Its total regrows past the capacity about every 3 s, and each queue peaks near 90 ms.
+A target of 0.3 to 0.5 times the usual one on a narrow link lowered those peaks from 79-90 to 49-78 ms in the model, but raised the first peak of a repeated flood above 120. Applying it after one queue instead of two gave a starved host backlogs of 4 to 7 s. Neither was kept.
+
+**On 64 hosts,** while 31 caught up, the survivors sent 175 to 195 MB/s instead of 80, and the others received as much. `bulk_mbit_s = 2000` allows that, but the hosts' packet path barely carries it.
+Up to 24 validators were untimely, most of them with about 1% of their messages, and the median limit stayed at its maximum. The controller takes the *lowest* recent delay of the *median* link, so it cannot see spikes on single links.
+A slower start would not help, since the count rose for ten seconds at a constant rate. A signal from each link's highest delay might, but liars must be unable to raise it, and it was not built.
+
 ## Open
 
 - Live data that alone exceeds an overstated link peaks above Δ in its first cycles. With Δ = 50 ms it does in each, since the filter and the feedback take 400 ms whatever Δ is.
