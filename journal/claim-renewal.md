@@ -66,7 +66,9 @@ The `Void` has the payment's own date while that is accepted, so that a lookup s
 a lookup shows the ids as withheld once the earlier receipts have left the window. The rule also replaced the special case of `send_with_deadline`.
 A payment that is withheld because of its date renews nothing, since its ids may be unused or another payment's.
 
-Stored bytes that a replaced key has signed remain the one final status without a renewal: a client cannot tell that refusal from a difference of clocks at midnight.
+The first version of this rule left one exception: an answer that f + 1 validators gave without a renewal, since a client could not tell a replaced key from a difference
+of clocks at midnight. It was thought to concern only stored bytes. A tester paid twice through it within an hour, with a second machine that still had the old key file.
+The client now reads the head after such answers. It accepts them only if the network's date is still that of the claim, and otherwise the status is unknown.
 
 ## The start of a window
 

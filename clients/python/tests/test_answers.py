@@ -19,6 +19,7 @@ from vatrena import (
     Client,
     FormatError,
     Outcome,
+    OutcomeUnknownError,
     PaymentDetails,
     QuotaExceededError,
     SecretKey,
@@ -382,3 +383,26 @@ def test_a_resending_before_the_horizon_renews_its_ids(
         with contextlib.suppress(WithheldError):
             send_payment(client, tmp_path, "1", details, first_date + timedelta(days=3))
         assert client.get_balance("bob") == 1_000_001
+
+
+def test_a_resending_with_a_replaced_key_has_no_final_status_on_a_later_day(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, uuid.uuid4())
+    genesis_path, key_path = tmp_path / "genesis.toml", tmp_path / "keys/alice.key"
+    advance_to_day = create_clock(binary, tmp_path, monkeypatch)
+    with (
+        run_devnet(binary, tmp_path, 1, ("--id-retention-days=1",)),
+        Client(genesis_path) as client,
+    ):
+        assert send_payment(client, tmp_path, "1", details, first_date).is_settled
+        replaced_key = key_path.read_bytes()
+        subprocess.run([binary, "account", "rotate-key", "alice"], cwd=tmp_path, check=True)
+    key_path.write_bytes(replaced_key)
+    advance_to_day(1)
+    with (
+        run_devnet(binary, tmp_path, 1),
+        Client(genesis_path) as client,
+        pytest.raises(OutcomeUnknownError, match="current key"),
+    ):
+        send_payment(client, tmp_path, "1", details, first_date)

@@ -6,6 +6,8 @@ use vatrena_types::Genesis;
 const INSTRUMENT_PREFIX: &str = "PmtTpInf/LclInstrm/";
 /// The local instrument of a FedNow credit transfer.
 const FEDNOW_INSTRUMENT: &str = "FDNA";
+/// The starts of words such as "instalment", "institution" and "instruction".
+const ORDINARY_WORD_PREFIXES: [&str; 3] = ["INSTAL", "INSTIT", "INSTRU"];
 
 /// Fails with a deferral if `stated` is an ordinary payment to a bank, although its payment type names an instant one.
 pub(crate) fn check_instrument(genesis: &Genesis, stated: &file::Transfer) -> Result<(), Refusal> {
@@ -40,9 +42,12 @@ pub(crate) fn check_instrument(genesis: &Genesis, stated: &file::Transfer) -> Re
 
 fn is_instant_marking(name: &str, text: &str) -> bool {
     let text = text.to_ascii_uppercase();
-    // The external code set has further instant instruments, such as INSTNT01.
-    let is_instant_code =
-        name.strip_prefix(INSTRUMENT_PREFIX) == Some("Cd") && text.starts_with("INST");
+    // The external code set has further instant instruments, such as INSTNT01 and INSTTC01.
+    let is_instant_code = text.starts_with("INST")
+        && (name.strip_prefix(INSTRUMENT_PREFIX) == Some("Cd")
+            || !ORDINARY_WORD_PREFIXES
+                .iter()
+                .any(|prefix| text.starts_with(prefix)));
     let mut words = text.split(|character: char| !character.is_ascii_alphabetic());
     is_instant_code
         || words.any(|word| {

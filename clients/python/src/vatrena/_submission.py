@@ -91,7 +91,8 @@ def submit_group(
                             unrenewed_tags.discard(tag)
                         elif tag not in results:
                             unrenewed_tags.add(tag)
-                        results[tag] = _select_better_answer(result, results.get(tag))
+                        best = _select_better_answer(result, results.get(tag))
+                        results[tag] = replace(best, lacks_renewal=tag in unrenewed_tags)
                         is_complete = not (tag in unrenewed_tags or result.count_missing_holders())
                     if is_complete or has_quorum(index, tag, result):
                         if isinstance(result, Answer) or tag not in unrenewed_tags:
@@ -107,7 +108,33 @@ def submit_group(
         results[tag] = OutcomeUnknownError(
             "the payment has an outcome, but the renewal of its ids is not proven"
         )
+    _refuse_unrenewed_answers(pool, results)
     return [results.get(tag, error) for tag in range(len(transactions))]
+
+
+def _refuse_unrenewed_answers(
+    pool: ValidatorPool, results: dict[int, Answer | VatrenaError]
+) -> None:
+    """Replace each answer without a renewal, unless this machine's date is ahead of the network's.
+
+    No validator could renew its ids, so a final status would outlast them.
+    """
+    answers = {
+        tag: result
+        for tag, result in results.items()
+        if isinstance(result, Answer) and result.lacks_renewal
+    }
+    network_date = date.max
+    if answers:
+        with contextlib.suppress(VatrenaError):
+            pool.read_value(pool.raise_to_current_height)
+            network_date = convert_to_day(pool.log_timestamp_ms)
+    for tag, answer in answers.items():
+        if compute_claim_date(answer.own, pool.genesis.id_retention_days) < network_date:
+            results[tag] = OutcomeUnknownError(
+                "the payment has an outcome, but this resending has not renewed its ids; "
+                "sign it with the payer's current key"
+            )
 
 
 def _select_better_answer(answer: Answer, earlier: Answer | VatrenaError | None) -> Answer:

@@ -51,6 +51,7 @@ async fn another_spelling_of_instant_is_refused_and_keeps_its_ids() {
         "<LclInstrm><Prtry>INST</Prtry></LclInstrm>",
         "<LclInstrm><Cd>inst</Cd></LclInstrm>",
         "<LclInstrm><Cd>INSTNT01</Cd></LclInstrm>",
+        "<LclInstrm><Prtry>INSTTC01</Prtry></LclInstrm>",
         "<LclInstrm><Prtry>SCT Inst</Prtry></LclInstrm>",
         "<LclInstrm><Prtry>FDNA</Prtry></LclInstrm>",
         "<SvcLvl><Prtry>Instant</Prtry></SvcLvl>",

@@ -107,3 +107,25 @@ fn a_batch_that_is_dated_before_the_horizon_renews_its_binding() {
     (network.pay_text(&edited_rows, &options).assert_exit(1)).assert_contains("already used");
     network.assert_credits(&[("bob", 100)]);
 }
+
+#[test]
+fn a_resending_with_a_replaced_key_has_no_final_status_on_a_later_day() {
+    let (Network { mut devnet, .. }, date_option) = start_network();
+    let issue = "credential issue submitter --scope submit --member member-0 --out submit.pem";
+    devnet.run_command(issue).assert_exit(0);
+    devnet.write_file("submit.toml", "credential = 'submit.pem'");
+    let payment = format!(
+        "pay --from alice --to bob --amount 1 --reference R-1 --config submit.toml {date_option}"
+    );
+    devnet.run_command(&payment).assert_exit(0);
+    let replaced_key = devnet.read_file("keys/alice.key");
+    devnet
+        .run_command("account rotate-key alice")
+        .assert_exit(0);
+    let current_key = devnet.read_file("keys/alice.key");
+    devnet.advance_days(1);
+    devnet.write_file("keys/alice.key", replaced_key);
+    (devnet.run_command(&payment).assert_exit(4)).assert_contains("current key");
+    devnet.write_file("keys/alice.key", current_key);
+    devnet.run_command(&payment).assert_exit(0);
+}

@@ -1,6 +1,8 @@
 //! The answers to payments with ids, also from a validator that selects its receipts to mislead.
 
-use vatrena_client::{NodeError, Settled, SubmitError};
+use std::time::Duration;
+
+use vatrena_client::{ClientOptions, NodeError, Settled, SubmitError};
 use vatrena_types::{
     BusinessDateError, Day, Outcome, PaymentDetails, Transaction, TransactionBody,
     TransactionError,
@@ -82,17 +84,35 @@ async fn a_resending_renews_its_ids_although_one_validator_answers_from_the_log(
 }
 
 #[tokio::test]
-async fn an_answer_counts_with_a_renewal_or_from_a_quorum() {
-    let (skipping, silent) = (Behavior::SkipOrdering, Behavior::Silent);
-    let only_one = [Behavior::Honest, silent, silent];
-    for (behaviors, expected_count) in [(only_one, 1), ([skipping; 3], 2)] {
-        let mock = start_network(&behaviors).await;
+async fn an_answer_with_a_renewal_counts_from_one_validator() {
+    let mock = start_network(&[Behavior::Honest, Behavior::Silent, Behavior::Silent]).await;
+    let payment = append_payment(&mock, ["X", "Y"], 1);
+    mock.ledger.lock().clock_lag_ms = 0;
+    let settled = submit_payment(&mock, payment).await.unwrap();
+    assert_eq!(settled.get_height(), 1);
+}
+
+#[tokio::test]
+async fn a_quorums_answer_without_a_renewal_counts_only_on_the_networks_day_of_its_claim() {
+    for has_block_of_today in [false, true] {
+        let mock = start_network(&[Behavior::SkipOrdering; 3]).await;
         let payment = append_payment(&mock, ["X", "Y"], 1);
-        mock.ledger.lock().clock_lag_ms = 0;
-        let mut submission = mock.create_client().submit(payment);
-        let settled = submission.wait_for_settlement().await.unwrap();
-        assert_eq!(settled.get_height(), 1);
-        assert!(submission.get_history().copy_count >= expected_count);
+        if has_block_of_today {
+            append_payment(&mock, ["Z", ""], 0);
+        }
+        let client = mock.create_group().create_client(ClientOptions {
+            max_answer_age: Some(Duration::from_secs(2 * 86_400)),
+            ..ClientOptions::default()
+        });
+        let mut submission = client.submit(payment);
+        match submission.wait_for_settlement().await {
+            Ok(settled) => assert!(!has_block_of_today && settled.get_height() == 1),
+            Err(error) => assert!(
+                has_block_of_today && error.to_string().contains("has not renewed"),
+                "{error}"
+            ),
+        }
+        assert!(submission.get_history().copy_count >= 2);
     }
 }
 
