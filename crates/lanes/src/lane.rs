@@ -13,7 +13,7 @@ use vatrena_types::{
     SignedBatchHeader, ValidatorIndex,
 };
 
-use crate::{BatchRange, intake::Delivery, need::Need};
+use crate::{BatchRange, delivery_record::DeliveryRecord, intake::Delivery, need::Need};
 
 /// The unfinalized data of one lane that a validator stores unasked.
 pub const LANE_QUOTA_BYTES: usize = 128 << 20;
@@ -116,6 +116,7 @@ pub(crate) struct Lane<L> {
     /// Of its new batches, and of the copies that this node was asked to relay.
     pub rate: RateMeter,
     pub relayed_rate: RateMeter,
+    pub deliveries: DeliveryRecord,
 }
 
 impl<L: Copy> Lane<L> {
@@ -137,6 +138,7 @@ impl<L: Copy> Lane<L> {
             progress,
             rate: RateMeter::new(RATE_AVERAGING_TIME),
             relayed_rate: RateMeter::new(RATE_AVERAGING_TIME),
+            deliveries: DeliveryRecord::new(),
         }
     }
 

@@ -192,6 +192,50 @@ fn lag_behind_withheld_batches_stops_growing() {
     }
 }
 
+#[test]
+fn victim_names_only_the_owners_that_withhold_their_batches() {
+    let mut load = create_withholding_load(7, 1);
+    let list_named_lanes = |load: &Load, node: usize| {
+        let (machine, now) = (&load.cluster.nodes[node].machine, load.cluster.now);
+        let lanes = ValidatorIndex::iter_below(7);
+        Vec::from_iter(
+            lanes
+                .filter(|&lane| machine.get_withheld_rate(now, lane) > 0.0)
+                .map(usize::from),
+        )
+    };
+    load.run_for_ms(20_000);
+    assert_eq!(list_named_lanes(&load, 3), [4, 5, 6]);
+}
+
+#[test]
+fn validator_that_catches_up_names_no_owner() {
+    let mut load = Load::with_link(5, 12.5e6, 0, |_, _| 10);
+    load.owners[0].bytes_per_second = 4e6;
+    load.run_for_ms(2_000);
+    load.cluster.links.isolated_nodes.insert(4);
+    (0..4).for_each(|peer| {
+        load.cluster
+            .deliver_input(4, Input::Disconnected(PeerIndex(peer)))
+    });
+    load.run_for_ms(20_000);
+    load.cluster.links.isolated_nodes.clear();
+    load.cluster.connect_node(4, 0..4);
+    for _ in 0..10 {
+        load.run_for_ms(1_000);
+        let machine = &load.cluster.nodes[4].machine;
+        assert_eq!(
+            machine.get_withheld_rate(load.cluster.now, ValidatorIndex(0)),
+            0.0
+        );
+    }
+    let traffic = load.cluster.nodes[4].machine.get_traffic();
+    assert!(
+        traffic.get_bytes(Cause::Fetched) > 40_000_000,
+        "{traffic:?}"
+    );
+}
+
 /// The Byzantine pushes fill the holders' downlinks, so their queues of answers to each other stand.
 #[test]
 fn lane_reaches_a_backlogged_validator_that_its_quorum_needs() {

@@ -167,7 +167,7 @@ fn is_blocking_finding(code: FindingCode) -> bool {
         // These concern other validators, which report their own state.
         ToleranceExceeded | ToleranceLow | Equivocation | DuplicateKey | ValidatorStall
         | ValidatorStorage | ValidatorLag | ValidatorDisksFull | PeerLinkDown | LeaderChurn
-        | LaneStuck | LaneFork | TimingMismatch => false,
+        | LaneStuck | BatchesWithheld | LaneFork | TimingMismatch => false,
         // The node votes and certifies despite these, and a change of a quota may be their remedy.
         // `lacks_disk_space` has the case in which it refuses every payment until an operator acts.
         PaymentsNotOrdered | LogDatedAhead | SlowBulk | BulkBackoff | DiskUnreadable

@@ -24,6 +24,8 @@ pub struct LaneStatus {
     pub finalized_height: Gauge,
     pub assembled_height: Gauge,
     pub fork_count: Gauge,
+    /// See [`vatrena_lanes::Lanes::get_withheld_rate`].
+    pub withheld_bytes_per_second: Gauge,
 }
 
 /// The bulk connection to one peer, which may be a follower.

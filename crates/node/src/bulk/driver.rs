@@ -493,6 +493,8 @@ impl Driver {
                 lane_status
                     .round_trip_us
                     .set(round_trip.unwrap_or_default().as_micros() as u64);
+                let withheld_rate = self.plane.get_lanes().get_withheld_rate(now, lane);
+                (lane_status.withheld_bytes_per_second).set(withheld_rate as u64);
                 lane_status.held_height.set(progress.held_height);
                 lane_status.finalized_height.set(progress.finalized_height);
                 lane_status.assembled_height.set(progress.assembled_height);

@@ -399,6 +399,7 @@ impl StatusCollector {
             lane_finalized_height: finalized_height,
             lane_lag: finalized_height.saturating_sub(stored_height),
             lane_fork_count: lane.fork_count.get(),
+            withheld_bytes_per_second: lane.withheld_bytes_per_second.get(),
             ..MemberReport::default()
         };
         if report.is_own_index(index) {

@@ -100,6 +100,7 @@ declare_enumeration! {
         Abstaining,
         LeaderChurn,
         LaneStuck,
+        BatchesWithheld,
         BulkAbsent,
         PeerLinkDown,
         SlowBulk,

@@ -163,6 +163,7 @@ fn list_member_metrics(member: &MemberReport) -> Vec<Metric<'static>> {
         ("bulk_round_trip_seconds", "Round trip of the bulk connection", Value::from_microseconds(member.bulk_round_trip_us)),
         ("lane_finalized_height", "The newest finalized batch", Value::from_integer(member.lane_finalized_height)),
         ("lane_lag_batches", "Finalized batches not stored yet", Value::from_integer(member.lane_lag)),
+        ("lane_withheld_bytes_per_second", "The rate at which the lane's ordered batches are fetched, if most were never delivered", Value::from_integer(member.withheld_bytes_per_second)),
         ("lane_forks", "Conflicting batches seen", Value::Counter(member.lane_fork_count)),
         ("equivocation_evidence", "1 if conflicting proposals are stored", Value::from_integer(member.state == MemberState::Byzantine)),
     ]

@@ -507,6 +507,9 @@ pub struct MemberReport {
     /// Batches of the lane that are finalized and that this node does not hold yet.
     pub lane_lag: u64,
     pub lane_fork_count: u64,
+    /// The rate at which this node fetches the lane's ordered batches, if that is most of the lane.
+    #[serde(default)]
+    pub withheld_bytes_per_second: u64,
 }
 
 impl MemberReport {

@@ -36,6 +36,10 @@ const ORDERING_CAUSES: [Code; 6] = [
 ];
 /// Settlement needs a quorum that stores and executes the blocks, and exchanges its signatures.
 const SETTLEMENT_CAUSES: [Code; 3] = [Code::ValidatorLag, Code::BulkAbsent, Code::ValidatorStorage];
+/// Withheld batches are reported once a finalized block has waited this long for its data.
+const MIN_WITHHOLDING_LAG_MS: u64 = 1_000;
+/// A lane below this share of the most withheld one does not explain that lag.
+const MIN_WITHHELD_SHARE: f64 = 1.0 / 64.0;
 
 impl Diagnosis<'_> {
     pub(super) fn check_payments(&mut self) {
@@ -65,6 +69,7 @@ impl Diagnosis<'_> {
         } else {
             self.check_ordering();
         }
+        self.check_withheld_batches();
         self.check_settlement();
         self.check_refusals();
     }
@@ -222,6 +227,30 @@ impl Diagnosis<'_> {
         self.add_finding(finding);
     }
 
+    /// More lanes than faulty validators can own indicate this node's own link.
+    fn check_withheld_batches(&mut self) {
+        let members = &self.report.members;
+        let rates = members
+            .iter()
+            .map(|member| member.withheld_bytes_per_second);
+        let min_rate = MIN_WITHHELD_SHARE * rates.max().unwrap_or(0) as f64;
+        let owners = self.select_peers(|_, member| {
+            let rate = member.withheld_bytes_per_second;
+            (rate as f64 > min_rate).then(|| (rate, format!("{:.1} MB/s", rate as f64 / 1e6)))
+        });
+        if self.report.waits.assembly_ms < MIN_WITHHOLDING_LAG_MS
+            || 2 * owners.len() >= members.len()
+        {
+            return;
+        }
+        let finding = Finding::new_degraded(
+            Code::BatchesWithheld,
+            "This node lags because it has to fetch most of the ordered batches of these validators.",
+            "Compare with the other members' status. If several name the same validators, propose their suspension. Otherwise check this node's bulk links to them.",
+        );
+        self.add_about(owners, finding);
+    }
+
     fn check_settlement(&mut self) {
         let timeout_ms = self.report.get_progress_timeout_ms();
         let Waits {
@@ -239,10 +268,14 @@ impl Diagnosis<'_> {
                 ),
                 "Wait if the stored height is gaining on the finalized one. Otherwise check this node's disk and bulk link.",
             );
-            // A quorum holds every ordered batch, so the owner of a missing one is not at fault.
             self.attach_cause(
                 &mut finding,
-                &[Code::BulkAbsent, Code::SlowBulk, Code::BulkBackoff],
+                &[
+                    Code::BulkAbsent,
+                    Code::SlowBulk,
+                    Code::BulkBackoff,
+                    Code::BatchesWithheld,
+                ],
             );
             self.add_finding(finding);
         }

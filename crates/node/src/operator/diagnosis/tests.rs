@@ -105,6 +105,26 @@ fn tolerance_of_64_validators_is_reported_from_half_and_counts_each_once() {
 }
 
 #[test]
+fn withholders_are_named_only_by_a_node_that_lags_and_only_as_a_minority() {
+    for (assembly_ms, rates, expected) in [
+        (
+            2_000,
+            [100, 0, 2_000_000, 3_000_000],
+            &["batches_withheld bank-4 bank-3"][..],
+        ),
+        (500, [0, 0, 2_000_000, 3_000_000], &[]),
+        (2_000, [0, 1_000_000, 2_000_000, 3_000_000], &[]),
+    ] {
+        let mut report = create_report(5);
+        report.waits.assembly_ms = assembly_ms;
+        for (member, rate) in report.members[1..].iter_mut().zip(rates) {
+            member.withheld_bytes_per_second = rate;
+        }
+        assert_eq!(list_findings(&mut report), expected, "rates is {rates:?}");
+    }
+}
+
+#[test]
 fn lossy_links_are_listed_worst_first_and_count_as_no_fault() {
     let mut report = create_report(7);
     for (index, loss_permille) in [(1, 4), (2, 5), (3, 30)] {
