@@ -150,13 +150,8 @@ impl PeerScores {
 
     /// Returns the lower median over the connected sources.
     pub fn get_median_round_trip(&self) -> Duration {
-        self.get_round_trip_of_nearest(self.list_round_trips().len().div_ceil(2))
-    }
-
-    /// Returns the round trip within which `source_count` connected sources answer, or all of them.
-    pub fn get_round_trip_of_nearest(&self, source_count: usize) -> Duration {
         let round_trips = self.list_round_trips();
-        let nearest = &round_trips[..source_count.min(round_trips.len())];
+        let nearest = &round_trips[..round_trips.len().div_ceil(2)];
         nearest.last().copied().unwrap_or(INITIAL_ROUND_TRIP)
     }
 
