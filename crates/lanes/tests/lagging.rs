@@ -168,28 +168,46 @@ fn windows_bound_the_lag_behind_withheld_batches_while_their_owners_sign_no_resu
     }
 }
 
-/// A known issue: the owners and the holders certify the results without the victims, and a holder cannot tell
-/// those from Byzantine validators that feign lag.
-#[test]
-#[should_panic(expected = "the lag grows")]
-fn lag_behind_withheld_batches_stops_growing() {
-    for (size, holder_count, final_limit_s) in [
-        (7, 1, 4),
-        (3, 1, 8),
-        (5, 2, 4),
-        (7, 3, 4),
-        (11, 1, 4),
-        (16, 2, 4),
-        (16, 7, 4),
-    ] {
-        let lags = list_longest_lags(create_withholding_load(size, holder_count));
+/// Each case has the committee's size, the number of holders, and the limit of the lag after 30 s.
+fn assert_lag_stops_growing(cases: &[(usize, usize, u64)], are_results_signed: bool) {
+    for &(size, holder_count, final_limit_s) in cases {
+        let mut load = create_withholding_load(size, holder_count);
+        if !are_results_signed {
+            load.cluster.non_signers = load.honest_count..size;
+        }
+        let lags = list_longest_lags(load);
         let final_limit = Duration::from_secs(final_limit_s);
         assert!(
             lags.iter().all(|&lag| lag < Duration::from_secs(8))
                 && lags[5..].iter().all(|&lag| lag < final_limit),
-            "the lag grows with {size} validators and {holder_count} holders: {lags:?}"
+            "the lag is too long with {size} validators and {holder_count} holders: {lags:?}"
         );
     }
+}
+
+const WITHHOLDING_CASES: [(usize, usize, u64); 7] = [
+    (7, 1, 4),
+    (3, 1, 8),
+    (5, 2, 4),
+    (7, 3, 4),
+    (11, 1, 4),
+    (16, 2, 4),
+    (16, 7, 4),
+];
+
+/// A known issue: the owners and the holders certify the results without the victims, and a holder cannot tell
+/// those from Byzantine validators that feign lag.
+#[test]
+#[should_panic(expected = "the lag is too long")]
+fn lag_behind_withheld_batches_stops_growing() {
+    assert_lag_stops_growing(&WITHHOLDING_CASES, true);
+}
+
+/// A known issue: the windows are sized to outlast the catch-up of a validator that a bare quorum needs.
+#[test]
+#[should_panic(expected = "the lag is too long")]
+fn lag_behind_withheld_batches_falls_below_four_seconds_while_their_owners_sign_no_results() {
+    assert_lag_stops_growing(&WITHHOLDING_CASES, false);
 }
 
 #[test]

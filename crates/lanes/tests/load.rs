@@ -121,7 +121,12 @@ fn withheld_batches_arrive_about_when_they_are_finalized() {
 
 /// The Byzantine owners offer 750 MB/s. Returns the most bytes that were ordered and that some honest
 /// validator lacked.
-fn measure_backlog(mut load: Load, duration_s: u64) -> usize {
+fn measure_backlog(load: Load, duration_s: u64) -> usize {
+    list_backlogs(load, duration_s).into_iter().max().unwrap()
+}
+
+/// Returns those bytes after each block.
+fn list_backlogs(mut load: Load, duration_s: u64) -> Vec<usize> {
     set_rates(&mut load, 17, 0.5, 20e6);
     let (mut ordered_totals, mut backlogs) = (vec![0], Vec::new());
     while load.cluster.now.as_secs() < duration_s {
@@ -134,7 +139,19 @@ fn measure_backlog(mut load: Load, duration_s: u64) -> usize {
         let assembled_bytes = ordered_totals[heights.min().unwrap().0 as usize];
         backlogs.push(ordered_bytes - assembled_bytes);
     }
-    backlogs.into_iter().max().unwrap()
+    backlogs
+}
+
+/// A known issue: the windows are sized to outlast the catch-up of a validator that a bare quorum needs.
+#[test]
+#[should_panic(expected = "the backlog is")]
+fn byzantine_lanes_order_only_as_fast_as_their_batches_spread() {
+    let load = create_withholding_load(50e6, |lane| lane - 17, None);
+    let backlog_bytes = measure_backlog(load, 8);
+    assert!(
+        backlog_bytes < 700_000_000,
+        "the backlog is {backlog_bytes} bytes"
+    );
 }
 
 /// The windows take 625 MB at one time. A lane keeps its bytes when its share falls.
@@ -145,8 +162,25 @@ fn windows_bound_the_bytes_that_byzantine_lanes_order_without_a_certificate() {
     assert!(backlog_bytes < 1_000_000_000, "{backlog_bytes} bytes");
 }
 
+/// A known issue: the owners sign the results, which they and their holders then certify alone.
 #[test]
+#[should_panic(expected = "bytes within 10 s")]
 fn false_reports_of_progress_do_not_let_byzantine_lanes_outrun_two_holders() {
+    let load = create_withholding_load(50e6, |_| 0, Some(Height::MAX));
+    let backlogs = list_backlogs(load, 24);
+    let early_bytes = *backlogs[..400].iter().max().unwrap();
+    assert!(
+        early_bytes < 1_100_000_000,
+        "{early_bytes} bytes within 10 s"
+    );
+    let peaks: Vec<_> = (backlogs.chunks(backlogs.len() / 3))
+        .map(|part| *part.iter().max().unwrap())
+        .collect();
+    assert!(peaks[2] <= peaks[0], "the backlog grows: {peaks:?}");
+}
+
+#[test]
+fn false_reports_of_progress_release_no_window() {
     let mut load = create_withholding_load(50e6, |_| 0, Some(Height::MAX));
     load.cluster.non_signers = 17..32;
     let backlog_bytes = measure_backlog(load, 24);
