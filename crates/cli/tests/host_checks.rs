@@ -345,3 +345,23 @@ fn a_node_logs_a_refused_handshake() {
         (devnet.read_file("validator-0/node.log")).contains("the TLS handshake of a client")
     });
 }
+
+#[test]
+#[ignore = "needs a user namespace"]
+fn every_volatile_file_system_is_found_whatever_the_names_of_the_mounts() {
+    let devnet = create_stopped_network();
+    let overlay = "mkdir -p lower upper work && mount -t overlay overlay -o lowerdir=lower,upperdir=upper,workdir=work,volatile";
+    for (mount, expected) in [
+        ("mount -t tmpfs tmpfs", "volatile tmpfs"),
+        ("mount -t ramfs ramfs", "volatile ramfs"),
+        (overlay, "volatile overlay"),
+    ] {
+        let script = format!(
+            "name=$(printf '\\377') && mkdir -p $name 'a b' && mount -t tmpfs tmpfs $name && {mount} 'a b' \
+             && rm -r validator-0/data && ln -s '../a b' validator-0/data"
+        );
+        let command = create_isolated_command(devnet.get_directory(), &script, NODE_ARGUMENTS);
+        let output = start_node(&devnet, command).read_output();
+        assert!(output.contains(expected), "{output}");
+    }
+}

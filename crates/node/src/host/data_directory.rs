@@ -1,14 +1,20 @@
 //! The file systems and the mode of `data/`.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use procfs::process::{MountInfo, Process};
+use anyhow::{Result, ensure};
+use procfs::process::MountInfo;
+use rustix::fs::{major, minor, statfs};
 
 use super::deployment::is_local_network;
 use crate::config::{NodeDirectory, read_genesis};
+
+/// The values of `f_type` in statfs(2).
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+const RAMFS_MAGIC: u32 = 0x8584_58f6;
+const OVERLAYFS_MAGIC: u32 = 0x794c_7630;
 
 /// Fails if `fsync` persists nothing in a part of the data directory. With `is_volatility_allowed`, or on a
 /// network that has only loopback addresses, it warns instead.
@@ -16,22 +22,18 @@ pub(crate) fn check_durability(
     directory: &NodeDirectory,
     is_volatility_allowed: bool,
 ) -> Result<()> {
-    let mounts = (Process::myself().and_then(|process| process.mountinfo()))
-        .context("cannot read the mounts of this process")?;
     let paths = [
         directory.get_wal_directory(),
         directory.get_blocks_directory(),
         directory.get_batches_directory(),
     ];
-    let Some(mount) = (paths.iter().filter_map(|path| find_mount(&mounts.0, path)))
-        .find(|mount| is_volatile(mount))
+    let Some((path, file_system)) = paths.iter().find_map(|path| find_volatile_ancestor(path))
     else {
         return Ok(());
     };
     let cause = format!(
-        "the node's data is on the volatile {} at {}, so a power loss erases its votes and confirmed payments",
-        mount.fs_type,
-        mount.mount_point.display()
+        "{} is on a volatile {file_system}, so a power loss erases the node's votes and confirmed payments",
+        path.display()
     );
     let genesis = read_genesis(&directory.get_genesis_path())?;
     ensure!(
@@ -42,27 +44,33 @@ pub(crate) fn check_durability(
     Ok(())
 }
 
-/// Returns the mount on which `path` is, or would be created.
-fn find_mount<'a>(mounts: &'a [MountInfo], path: &Path) -> Option<&'a MountInfo> {
+/// Returns the nearest ancestor of `path` that exists, and the type of its file system, if that is volatile.
+fn find_volatile_ancestor(path: &Path) -> Option<(PathBuf, &'static str)> {
     let path = std::path::absolute(path).ok()?;
-    let path = path.ancestors().find_map(|path| path.canonicalize().ok())?;
-    let covering = mounts
-        .iter()
-        .filter(|mount| path.starts_with(&mount.mount_point));
-    // Of the mounts on one directory, the last hides the others.
-    covering.max_by_key(|mount| mount.mount_point.components().count())
+    let (path, status) = (path.ancestors()).find_map(|path| Some((path, statfs(path).ok()?)))?;
+    let file_system = match status.f_type as u32 {
+        TMPFS_MAGIC => "tmpfs",
+        RAMFS_MAGIC => "ramfs",
+        OVERLAYFS_MAGIC if has_volatile_option(path)? => "overlay",
+        _ => return None,
+    };
+    Some((path.to_owned(), file_system))
 }
 
-fn is_volatile(mount: &MountInfo) -> bool {
-    let options = &mount.super_options;
-    match mount.fs_type.as_str() {
-        "tmpfs" | "ramfs" | "devtmpfs" | "rootfs" => true,
-        "overlay" => {
-            options.contains_key("volatile")
-                || options.get("fsync") == Some(&Some("volatile".to_owned()))
-        }
-        _ => false,
-    }
+/// Returns whether the overlay of the directory at `path` omits every sync.
+fn has_volatile_option(path: &Path) -> Option<bool> {
+    let device = path.metadata().ok()?.dev();
+    let device_name = format!("{}:{}", major(device), minor(device));
+    // The name of another mount need not be UTF-8.
+    let bytes = fs::read("/proc/self/mountinfo").ok()?;
+    let mount = (String::from_utf8_lossy(&bytes).lines())
+        .filter_map(|line| MountInfo::from_line(line).ok())
+        .find(|mount| mount.majmin == device_name)?;
+    let options = mount.super_options;
+    Some(
+        options.contains_key("volatile")
+            || options.get("fsync") == Some(&Some("volatile".to_owned())),
+    )
 }
 
 /// Makes the directory at `path` private if every user can enter it, as in releases before 0.8.0.
