@@ -171,6 +171,7 @@ class NamespaceNetwork(Network):
             subprocess.run(arguments, cwd=directory, check=True, capture_output=True)
         identity = {"name": "node", "credentials": [_S3_CREDENTIALS], "actions": ["Admin"]}
         (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        (directory / "credentials.toml").touch(0o600)
         (directory / "credentials.toml").write_text(
             'access_key_id = "{accessKey}"\nsecret_access_key = "{secretKey}"\n'.format_map(
                 _S3_CREDENTIALS
