@@ -796,6 +796,7 @@ See [the lease](../freshness-lease.md).
 - [On a slow link or token, no rerun of `pay-file` finished a large file](bug-slow-link-file-never-finishes.md)
 - [A validator on a slow link stayed half a minute behind](bug-slow-link-never-catches-up.md)
 - [An honest minority with slow links throttles the ledger](bug-slow-minority-throttles-ledger.md)
+- [Validators on slow links lagged by twice their delay](bug-late-relay-drops-distant-copies.md)
 - [With under 8 validators and f down, commits waited for a catch-up](bug-small-committee-waits-for-catch-up.md)
 - [After a crash, the remaining lanes refused payments before the ledger's settlement window was full](bug-crashed-lanes-keep-their-settlement-windows.md)
 - [After one outage, distant correct validators hold the starvation share at its minimum](bug-starvation-share-never-recovers.md)

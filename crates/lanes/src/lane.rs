@@ -154,12 +154,10 @@ impl<L: Copy> Lane<L> {
         Some(&mut self.entries.get_mut(&(id.height, id.digest))?.state)
     }
 
-    /// Returns whether this is the first request to relay `id`, and the batch is not finalized. The
-    /// targets of a finalized one fetch it.
+    /// Returns whether this is the first request to relay `id`, and the batch is not assembled.
     pub fn mark_relayed(&mut self, id: &BatchId) -> bool {
-        id.height > self.progress.finalized_height
-            && (self.entries.get_mut(&(id.height, id.digest)))
-                .is_some_and(|entry| !std::mem::replace(&mut entry.is_relayed, true))
+        (self.entries.get_mut(&(id.height, id.digest)))
+            .is_some_and(|entry| !std::mem::replace(&mut entry.is_relayed, true))
     }
 
     /// Returns whether there is room for a batch that no block is known to order. Only verified

@@ -20,7 +20,7 @@ use crate::{
 /// An owner whose median round trip exceeds its shortest by this much sends through its nearest
 /// peers. Directly, its batches would be ordered long before half the validators received them, and
 /// the execution of every block would wait for their fetch.
-const DISTANT_OWNER_ROUND_TRIP: Duration = Duration::from_millis(400);
+pub(crate) const DISTANT_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// A relay's weight falls with this power of its expected delay divided by the square of its reliability.
 const WEIGHT_EXPONENT: i32 = 6;
 /// A relay counts as having at least this share of the egress rate to spare.
@@ -129,7 +129,7 @@ impl Router {
             egress_rate: rates.egress,
             batch_bytes: f64::from(header.size_bytes),
         };
-        let routes = if median.round_trip > targets[0].round_trip + DISTANT_OWNER_ROUND_TRIP {
+        let routes = if median.round_trip > targets[0].round_trip + DISTANT_ROUND_TRIP {
             // As few relays as can carry the lane, so that all targets get a batch at the same time.
             let relay_count = own_rate * targets.len() as f64 / (MIN_BUDGET_SHARE * rates.egress);
             let get_cost = |relay: &Target| {

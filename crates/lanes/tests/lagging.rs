@@ -636,3 +636,25 @@ fn ledger_keeps_its_rate_while_a_validator_catches_up_beside_f_liars() {
     });
     assert!(share > 0.9, "{share} of the load is ordered");
 }
+
+/// Validators 0 to 9 have clients. Those that stall have none, so they relay for the two distant ones.
+#[test]
+fn distant_validators_lag_by_their_delay_although_their_relays_stall() {
+    const FIRST_DISTANT: usize = 14;
+    let mut load = Load::with_link(16, 50e6, 30, |node, peer| match node >= FIRST_DISTANT {
+        true => 1_000 + (node + 7 * peer) as u64 % 5 * 500,
+        false => 10 + (node * 7 + peer * 13 + node * peer) as u64 % 31,
+    });
+    (load.owners[..10].iter_mut()).for_each(|owner| owner.bytes_per_second = 1.8e6);
+    load.cluster.stall_times_ms = (10..FIRST_DISTANT).map(|node| (node, 150)).collect();
+    load.run_for_ms(30_000);
+    for node in FIRST_DISTANT..16 {
+        let delays = load.list_assembly_delays(node, Duration::from_secs(5));
+        let longest_delay = delays.into_iter().max().unwrap();
+        let traffic = load.cluster.nodes[node].machine.get_traffic();
+        assert!(
+            longest_delay < Duration::from_secs(4),
+            "validator {node} lags by {longest_delay:?}: {traffic:?}"
+        );
+    }
+}

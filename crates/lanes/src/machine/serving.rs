@@ -10,6 +10,7 @@ use crate::{
     Action, BatchRange, Cause, Message, Priority, ReadRequest, Routes, Ticket,
     budget::{MAX_PUSH_SHARE, MAX_QUEUE_TIME, READ_TIME, get_queue_time},
     contributions::Standing,
+    routing::DISTANT_ROUND_TRIP,
     uplink::{Class, Content, Transfer},
 };
 
@@ -30,10 +31,14 @@ impl<L: Copy> Lanes<L> {
         let Some(own_lane) = self.config.get_own_lane() else {
             return;
         };
+        // A near target fetches a finalized batch before this copy arrives. A distant one would lose a round trip.
+        let is_finalized = id.height <= self.lanes[id.lane].progress.finalized_height;
+        let distant_round_trip = self.peers.get_median_round_trip() + DISTANT_ROUND_TRIP;
         let targets: Vec<_> = (routes.iter_targets(own_lane.into()))
             .filter(|&target| usize::from(target) < self.lanes.len() && target != id.lane)
             .map(PeerIndex::from)
             .filter(|&peer| self.accepts_push(now, peer, id.lane))
+            .filter(|&peer| !is_finalized || self.peers.get_round_trip(peer) > distant_round_trip)
             .collect();
         if targets.is_empty() || !self.lanes[id.lane].mark_relayed(&id) {
             return;
