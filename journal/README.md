@@ -64,6 +64,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Fetching headers from peers of which half may lie](header-catch-up.md)
 - [Catching up under load](catch-up-under-load.md)
 - [The lanes on slow hosts](slow-hosts.md)
+- [Result certificates release the lane windows](certified-windows.md)
 - [State transfer without the index of ids](state-transfer.md)
 - [When a node without data gives up on a snapshot](snapshot-choice.md)
 
@@ -114,6 +115,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Failover when an attack begins](failover-under-attack.md)
 - [One overload signal](overload-signal.md), which supersedes the entries on admission control and client failover
 - [Admission by the rate of settlements](admission-by-settlement.md)
+- [Admission follows the lane window](admission-by-window.md), which supersedes that entry
 - [What a client does beyond capacity, and with old answers](client-overload.md)
 - [Why readers of the whole log fell behind](log-reader.md)
 - [What a lookup and a proven balance cost](reads.md)

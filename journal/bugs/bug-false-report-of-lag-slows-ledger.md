@@ -11,3 +11,5 @@
 **Test.** `one_false_report_of_lag_does_not_slow_the_ledger` in `crates/lanes/tests/lagging.rs`. `lag_of_a_single_victim_stops_growing` shows that a true report still bounds the lag: it stays below 2 s.
 
 **Cost.** Under overload, a laggard has 15% of its link for catching up, instead of 40%. **Not fixed:** more liars still hold the ledger to 60%, and f that imitate starvation to 10 or 20%. A holder [sees the same messages](bug-withheld-bodies-stall-settlement.md) when they are victims. `f_validators_that_imitate_starvation_do_not_slow_the_ledger` is the expected failure: three of seven leave 57% of a load of 28% of the paced rate.
+
+**In 0.8.0,** [result certificates release the windows](../certified-windows.md), which ends this.

@@ -23,3 +23,5 @@ Neither was kept: Byzantine validators can fill an ingress, and would then multi
 
 **Later.** The timers now include [the measured delay in the send queues](../catch-up-under-load.md#duplicates-on-a-full-link), which a Byzantine minority cannot raise. In the test's interval, that raised the share from 76% to between 84 and 88%, so it still fails.
 The remaining duplicates are answers without credit, which wait behind the pushes for longer than the median. Live priority for them gave 67 to 91% with six link delays, and lags of up to 41 s.
+
+**In 0.8.0,** [result certificates release the windows](../certified-windows.md), which ends this.

@@ -13,3 +13,5 @@
 **Cost.** Commits can run further ahead of a survivor's assembly. Admission bounds that by the settlement lag.
 
 **Limit.** That bound [still pauses commits](../catch-up-under-load.md#what-stays) once nothing has settled for about 5 s. In the expected failure `lanes_that_take_over_clients_admit_the_load_during_a_catch_up_of_eight_seconds`, the commit p99 is 2.7 s.
+
+**In 0.8.0,** [result certificates release the windows](../certified-windows.md), which replaces this fix.

@@ -10,3 +10,5 @@ A distant validator's request for one lost push also arrived late enough to coun
 **Fix.** Both ages allow for two of the validator's round trips. One that overstates its round trip only counts as starving later.
 
 **Test.** `share_recovers_when_distant_validators_request_no_more_old_batches` in crates/lanes/tests/lagging.rs. Without the fix, the share was still 0.16 instead of 0.6 after 150 s. It replaces a unit test of that name, which had no distance to give to the rule.
+
+**In 0.8.0,** [result certificates release the windows](../certified-windows.md), which ends this.

@@ -37,3 +37,5 @@ A batch's age counts from a quorum's report, not from finality, so that slow lin
 
 **Cost.** f Byzantine validators that imitate starvation can hold the ledger to 10% of the paced rate for odd n, and 20% for even n; in 0.4.0, 60%. One validator that lags, or reports so, holds it to 60%,
 which in 0.4.0 took over an eighth of them; for n = 3, to 45%. When the windows shrink, honest lanes wait for the blocks before them: up to 8 s.
+
+**In 0.8.0,** [result certificates release the windows](../certified-windows.md), which replaces this fix.
