@@ -21,7 +21,7 @@ Times are in ms. On one machine, each figure is one of three alternating runs on
 | `main-false-lag`, 64 hosts | Payments a second | 113,000 | The whole load |
 | | Commit p50 / p99 | 2,441 / 9,249 | 166 / 247 |
 
-`main-byzantine` did not gain on 64 hosts: its settlement p99 was 937 with 0.7.0, and 1,096 afterwards, with other leaders' faults in the two runs.
+`main-byzantine` did not gain on 64 hosts: its settlement p99 was 937 with 0.7.0, and 1,096 afterwards.
 
 ## How a validator that lags learns the certificate
 

@@ -1,13 +1,13 @@
 //! The clients of one process.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, Weak, atomic::Ordering},
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use vatrena_payload::Keyring;
 use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
@@ -21,7 +21,12 @@ use crate::{
 /// connection attempts to a validator that is down.
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
-type ConnectionSlot = Mutex<Option<Arc<Connection>>>;
+/// A connection for failover is closed once nothing has used it for this long. Otherwise each small group would
+/// keep one to every validator that a past failover has reached.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A connection, and when it was last requested.
+type ConnectionSlot = Mutex<Option<(Arc<Connection>, Instant)>>;
 
 /// Clients that share verified certificates, knowledge of the validators' health, and two connections
 /// per validator: one for reads, and one for hedges and failover. Cloning is cheap.
@@ -278,7 +283,12 @@ impl ClientGroup {
         validator_index: NodeIndex,
         now: Instant,
     ) -> Arc<Connection> {
-        self.open_slot(&self.shared_connections, validator_index, now)
+        let connection = self.open_slot(&self.shared_connections, validator_index, now);
+        if !connection.has_idle_timer.swap(true, Ordering::Relaxed) {
+            let slots = Arc::downgrade(&self.shared_connections);
+            tokio::spawn(close_when_idle(slots, Arc::downgrade(&connection), now));
+        }
+        connection
     }
 
     pub(crate) fn get_read_connection(
@@ -296,10 +306,38 @@ impl ClientGroup {
         now: Instant,
     ) -> Arc<Connection> {
         let mut slot = slots[usize::from(validator_index)].lock();
-        slot.take_if(|connection| {
+        slot.take_if(|(connection, _)| {
             now >= connection.opened_at + MIN_RECONNECT_INTERVAL && connection.has_failed()
         });
-        slot.get_or_insert_with(|| Connection::open(&self.context, validator_index))
-            .clone()
+        let (connection, requested_at) =
+            slot.get_or_insert_with(|| (Connection::open(&self.context, validator_index), now));
+        *requested_at = now;
+        connection.clone()
+    }
+}
+
+/// Empties the slot of `connection` after [`IDLE_TIMEOUT`] without a request, unless a call still uses it.
+async fn close_when_idle(
+    slots: Weak<[ConnectionSlot]>,
+    connection: Weak<Connection>,
+    opened_at: Instant,
+) -> Option<()> {
+    let mut deadline = opened_at + IDLE_TIMEOUT;
+    loop {
+        sleep_until(deadline).await;
+        let index = usize::from(connection.upgrade()?.validator_index);
+        let slots = slots.upgrade()?;
+        let mut slot = slots[index].lock();
+        let (current, requested_at) = slot
+            .as_ref()
+            .filter(|entry| Arc::as_ptr(&entry.0) == connection.as_ptr())?;
+        let now = Instant::now();
+        deadline = match Arc::strong_count(current) {
+            1 => *requested_at + IDLE_TIMEOUT,
+            _ => now + IDLE_TIMEOUT,
+        };
+        if deadline <= now {
+            return slot.take().map(drop);
+        }
     }
 }

@@ -4,7 +4,10 @@ mod inbox;
 mod responses;
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll, Waker},
 };
 
@@ -27,6 +30,8 @@ use crate::{
 pub(crate) struct Connection {
     pub validator_index: NodeIndex,
     pub opened_at: Instant,
+    /// Whether a task closes it once it is idle.
+    pub has_idle_timer: AtomicBool,
     copies: Arc<Mutex<CopyTable>>,
     /// `None` until the validator has answered or the connection has failed.
     rpc_client: watch::Receiver<Option<Result<RpcClient, NodeError>>>,
@@ -118,6 +123,7 @@ impl Connection {
         Arc::new(Self {
             validator_index,
             opened_at: Instant::now(),
+            has_idle_timer: AtomicBool::new(false),
             copies,
             rpc_client,
             task: task.abort_handle(),

@@ -302,6 +302,24 @@ async fn new_client_alone_gets_past_the_censors() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shared_connection_is_closed_only_once_it_is_idle() {
+    let mock = start_network_of(3).await;
+    let client = mock.create_client();
+    for (idle_s, expected_connection_count) in [(0, 1), (20, 1), (20, 1), (31, 2)] {
+        sleep(Duration::from_secs(idle_s)).await;
+        client
+            .get_status(vatrena_types::ValidatorIndex(1))
+            .await
+            .unwrap();
+        let connection_count = client.get_group().get_statistics().connection_count;
+        assert_eq!(
+            connection_count, expected_connection_count,
+            "idle_s is {idle_s}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn log_reader_leaves_a_validator_that_trickles_blocks() {
     let mock = start_network().await;
     mock.append_payments(40);
