@@ -148,10 +148,13 @@ The total now also uses twice the median of the last nine updates. The model rep
 
 With the median of 5 or 7, a queue after the capacity halves exceeded Δ. Behind real queues, three runs had 0, 309 and 0 late messages, against 46, 53 and 88.
 
-## Why catch-up still makes validators untimely
+## Late messages during a catch-up
 
 **Behind an overstated link with a deep queue,** the late messages do not come from the start of catch-up. The returning validator has a backlog of *live* batches, so cuts of the background rates change nothing. Its total regrows past the capacity about every 3 s, and each queue peaks near 90 ms.
 A target of 0.3 to 0.5 times the usual one on a narrow link lowered those peaks from 79-90 to 49-78 ms in the model, but raised the first peak of a repeated flood above 120. Applying it after one queue instead of two gave a starved host backlogs of 4 to 7 s. Neither was kept.
+
+Instead, **no limit grows while the delay has risen in two consecutive updates.** Growth used to slow only with the delay's height, and so steepened each queue until it reached the target. The model's peaks fell to 51-79 ms. Also lowering the limit by the slope did better there, but held back a starved host.
+In four simultaneous pairs of runs behind real queues, on a busy machine, the late messages fell from 171, 161, 238 and 117 to **14, 0, 21 and 43**, and catch-up took as long as before. The last pair was overloaded.
 
 **On 64 hosts,** while 31 caught up, the survivors sent 175 to 195 MB/s instead of 80, and the others received as much. `bulk_mbit_s = 2000` allows that, but the hosts' packet path barely carries it.
 Up to 24 validators were untimely, most of them with about 1% of their messages, and the median limit stayed at its maximum. The controller takes the *lowest* recent delay of the *median* link, so it cannot see spikes on single links.

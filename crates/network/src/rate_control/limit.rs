@@ -1,7 +1,7 @@
 //! The limit of one priority in one direction, as a share of the configured link rate.
 //!
 //! Without a queue the limit is an estimate of the capacity, which grows faster the longer no queue
-//! is seen. A queue above the target lowers the estimate to the rate that the link has delivered,
+//! is seen, and not while the delay rises. A queue above the target lowers the estimate to the rate that the link has delivered,
 //! and the limit stays below it until the queue has drained. A delay that does not drain has another
 //! cause: it becomes the base delay, and the previous estimate is restored.
 //!
@@ -273,6 +273,7 @@ impl Limit {
         let list_delays = |count| self.history.iter().take(count).map(|entry| entry.delay_s);
         let standing_delay_s =
             list_delays(self.tuning.filter_update_count).fold(f64::MAX, f64::min);
+        let is_delay_rising = list_delays(3).is_sorted_by(|later, earlier| later > earlier);
         let peak_delay_s = list_delays(MEAN_UPDATE_COUNT).fold(0.0, f64::max);
         self.base_delay_s = peak_delay_s.min(BASE_DELAY_DECAY * self.base_delay_s);
         let target_ratio = (standing_delay_s - self.base_delay_s).max(0.0) / target_s;
@@ -285,6 +286,8 @@ impl Limit {
         match &mut self.drain {
             None if self.retry_update_count > 0 => self.retry_update_count -= 1,
             None if self.probe_target.is_some() => self.advance_probe(),
+            // A higher rate would only steepen a queue that is beginning.
+            None if is_delay_rising => {}
             None => self.raise_estimate(target_ratio, delivered_share),
             // With much jitter a drain ends early, and a real queue may remain.
             Some(drain)

@@ -96,6 +96,23 @@ fn lasting_overload_of_a_narrow_link_keeps_its_queue_below_delta() {
     }
 }
 
+/// The first queue ends within 4 s.
+#[test]
+fn limit_stops_growing_when_the_queue_of_a_narrow_link_begins() {
+    for is_downlink in [false, true] {
+        for capacity in [0.55, 0.25] {
+            let trace = simulate_link(60, |_| Conditions {
+                capacity,
+                demands: [1.0, 0.0, 0.0],
+                is_downlink,
+                ..FIFO_LINK
+            });
+            let queue_ms = trace.get_max(4..60, |step| step.queue_ms);
+            assert!(queue_ms < 75.0, "{is_downlink} {capacity}: {queue_ms}");
+        }
+    }
+}
+
 /// The inbound delay of each update on a virtual machine that lost about half of its CPU time.
 const RECORDED_DELAYS_MS: [u8; 138] = [
     114, 167, 103, 61, 65, 33, 19, 21, 40, 75, 56, 96, 56, 52, 49, 67, 75, 37, 89, 64, 91, 62, 81,
