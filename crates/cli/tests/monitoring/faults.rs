@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, ptr};
 
 use bytes::{Buf, Bytes};
+use socket2::{SockFilter, SockRef};
 use vatrena_consensus::{Message, SignedProposal};
 use vatrena_network::{
     FilterOutput, Frame, FrameFilter, Link, LinkLayer, MeshHooks, Plane, Priority, Socket,
@@ -85,6 +86,8 @@ pub struct LinkFaults {
     /// From this time the delay grows steadily, as on a link that is slower than its traffic.
     pub queue_start_time: Mutex<Option<Instant>>,
     pub is_cut: AtomicBool,
+    /// Applies to input instead, and lasts as long as the connection.
+    pub loses_segments: AtomicBool,
 }
 
 #[derive(Default)]
@@ -168,6 +171,22 @@ impl LinkLayer for FaultyLink {
     }
 }
 
+/// Makes the kernel drop a random eighth of the segments that arrive for `socket`.
+fn drop_random_segments(socket: &Socket) -> io::Result<()> {
+    use libc::{BPF_ABS, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, SKF_AD_OFF, SKF_AD_RANDOM};
+    SockRef::from(socket).attach_filter(&[
+        SockFilter::new(
+            (BPF_LD | BPF_ABS) as u16,
+            0,
+            0,
+            (SKF_AD_OFF + SKF_AD_RANDOM) as u32,
+        ),
+        SockFilter::new((BPF_JMP | BPF_JSET) as u16, 1, 0, 0b111),
+        SockFilter::new(BPF_RET as u16, 0, 0, 0),
+        SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
+    ])
+}
+
 impl Link for FaultyLink {
     fn write(
         &mut self,
@@ -175,6 +194,9 @@ impl Link for FaultyLink {
         socket: &mut Socket,
         buffers: &[IoSlice<'_>],
     ) -> io::Result<usize> {
+        if self.faults.loses_segments.load(Relaxed) {
+            drop_random_segments(socket)?;
+        }
         let queue_start_time = self.faults.queue_start_time.lock().unwrap().unwrap_or(now);
         let is_delayed = (self.faults.delayed_peers.lock().unwrap().as_ref())
             .is_none_or(|peers| self.peer.is_some_and(|peer| peers.contains(&peer)));

@@ -57,6 +57,13 @@ fn slow_links_are_named_before_and_after_they_breach_delta() {
 }
 
 #[test]
+fn link_that_loses_packets_is_named() {
+    let (cluster, peers) = start_with_peers(Cluster::create_monitored(4, DELTA_MS));
+    peers[1].control.loses_segments.store(true, Relaxed);
+    cluster.wait_for_finding(OBSERVER, Code::PacketLoss, &[2]);
+}
+
+#[test]
 fn growing_queue_on_a_link_with_bulk_data_is_reported() {
     let cluster = Cluster::create_monitored(4, DELTA_MS);
     // One payment is a considerable share of this link.
