@@ -21,6 +21,9 @@ A validator of `main` receives eight times as many batches and votes. But `bulk`
 
 The number of threads hardly matters, since most of them are idle.
 
+On 64 hosts, before the changes below, a validator of `main` had 9,785 switches a second: 2,299 in `api-N`, 1,737 in `batch-writer`, 1,041 in `bulk`, 974 in `control`, 806 in `verify`, 598 in `batch-check` and 450 in `freshness`.
+Its host had 64,600. **So the 48,000 were a wrong reading:** they were the host's, and most of those belong to the tunnel between the virtual machines.
+
 ## Changes
 
 Three alternating runs of 9 s on that machine. Each column adds one change.
@@ -48,6 +51,24 @@ Answers to payments end a pause, and reads or unsent output suspend the pauses. 
 **The first version added 4 to 5 ms to every commit.** The first submission of an interval triggered the seal, so the others missed that batch, and the total wait did not count the pause.
 Now the pause counts as waiting time, and the ingress takes the submissions that arrive while it verifies a batch.
 
+## A starved host
+
+With 31 validators down, one survivor had a steal of 57%, and every batch needed its attestation. Dissemination took 325 ms instead of 77. That host used about 2.4 cores, while 7.3 of its 8 vCPUs were runnable.
+The `verify` threads were runnable for 4.2 of those, and ran for 0.9. A hypervisor shares a machine's time equally among its runnable vCPUs, so a nice value does not protect the threads that acknowledge. Only fewer runnable threads can.
+
+| Change | What it does |
+|---|---|
+| Early checks | One thread verifies stored batches, in rounds of 2,048 to 4,096 signatures, before a block orders them. A block then needs no burst of four or more threads, and often none |
+| A limit on threads | While verification takes 1.5 times its CPU time, one thread runs, and one more for every 6 waiting jobs. The state tree then uses its workers only for a backlog of 8 checkpoints |
+| Priorities | `bulk`, `batch-check` and `batch-writer` have nice -5, if the process may set that |
+
+`spare_starved_host = false` turns the last two off.
+
+**The first early checks repeated work.** A block's job verified the batches of a running round again, so `verify` took 2.6 to 2.7 µs per payment in `capacity`, and up to 7.3 with AVX2.
+The reader now waits for such a round, and it takes 1.8 to 1.9, or 4.7 to 5.3.
+
+An early round does not isolate a forgery, since a batch that is never ordered could then cost ten times as much without a ban. A failed round marks nothing, and pauses the early checks for 10 s.
+
 ## Considered and not built
 
 | Option | Why not |
@@ -55,4 +76,5 @@ Now the pause counts as waiting time, and the ingress takes the submissions that
 | One thread drives all API runtimes under a light load | It would save about 700 more switches. But the receipts of a block, about 120 writes, would no longer be sent by four threads at once, which adds an estimated 1 to 3 ms |
 | Fewer waits per sync | In a C program, a direct append and its sync waited 3 to 4 times, with or without `fallocate` or `O_DSYNC`. Only overwriting a zero-filled file took 2, and that doubles the bytes written |
 | `batch-check` also writes | A slow sync would delay the hashing of the next group |
+| `SCHED_IDLE` for `verify` | The hypervisor ignores it too, and on a busy machine settlement would stop |
 | Longer pools: `verification_pool_us = 8000` and `wake_interval_us = 2000` | It saved 0.13 cores, and added 19 ms |

@@ -19,7 +19,7 @@
 //! `journal/batch-verifier.md` has the measurements.
 
 #![deny(unsafe_code, clippy::disallowed_methods, clippy::disallowed_types)]
-#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, unused_imports))]
 
 mod curve;
 mod equation;

@@ -11,7 +11,6 @@ use std::{
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use tonic::Status;
 use vatrena_flow::{RateLimit, RateLimiter};
@@ -266,8 +265,7 @@ impl<C> ReadPool<C> {
 }
 
 fn get_thread_cpu_time_ns() -> u64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+    vatrena_runtime::get_thread_cpu_time().as_nanos() as u64
 }
 
 #[cfg(test)]
