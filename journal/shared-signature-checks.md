@@ -1,5 +1,7 @@
 # Sharing the checks of signatures
 
+Release 0.8.0 [removed the deferral](#the-deferral-was-removed), which is rules A1 and A2. The other sections describe 0.7.0. Rules V1 to V4, A3 and the proof still apply.
+
 ## Problem
 
 Every node verified every payment's signature: 1.04 of a validator's 3.3 cores on 64 hosts, and 2.2 to 2.4 in a backlog.
@@ -115,3 +117,30 @@ So deferring saves about 0.3 cores of 2.8 on those hosts, by calculation from th
 - **With exactly a quorum up, every survivor verifies everything,** except for the blocks from before the crash. In `main-crash` the slowest one executed 230 ms after the median, and every settlement waited for it.
 - **Verifying a batch when it arrives** would hide the wait for the statements, since it precedes finality by about 100 ms. It would also take the check off the path of a settlement with 31 down. It needs pools across lanes on the bulk plane, and was not built.
 - **A restarted validator states only the blocks that it has not replayed,** so after all have restarted, a node that catches up verifies the older ones.
+
+## The deferral was removed
+
+With the [batch verifier](batch-verifier.md), a signature costs half as much, so taking turns saves half as much. Its costs stayed: a later settlement, up to 200 ms more at the will of Byzantine validators, and a broadcast per large block.
+
+Seven validators at 30,000 payments a second, 3,000 per block, both with the batch verifier, in three alternating runs. The machine was too busy to compare latencies:
+
+| | With the deferral (a051fd4f) | Without |
+|---|---|---|
+| `verify`, millicores | 18; 27; 15 | 43; 41; 39 |
+
+That is 0.1 cores at 150,000 payments a second. Among 64 validators, a validator had skipped only 30% of the signatures.
+
+On 64 hosts, one run of `main` each compared 0.7.0 with a build that has the batch verifier and no deferral, among other changes:
+
+| | 0.7.0 | ee05066b |
+|---|---|---|
+| `verify`, cores | 0.57 | 0.54 |
+| From a block's timestamp until it is final; until it is certified, p50 in ms | 26; 95 | 34; 74 |
+| Settlement p50 / p99, ms | 225 / 290 | 197 / 259 |
+
+So the cheaper signatures pay for verifying all of them, and a settlement comes 30 ms sooner.
+
+**What stays.** A validator that lags still skips what a quorum has stated, since signatures are still over half of the CPU time of a catch-up with AVX2, and two fifths with IFMA. It never waits for a statement, and sends its own only twice a second.
+Deleting the statements too would keep [a Byzantine quorum](#outside-the-fault-model) from misleading a correct validator, but would take that slack from slow hosts.
+
+**Beside 0.7.0.** Its validators sometimes take one of 0.8.0 for timely, and then wait their 200 ms. With three of seven validators upgraded, the settlement p99 was 334 and 333 ms, against 223 in one run without them. Commits were unaffected.
