@@ -23,7 +23,7 @@ This code decides who is paid, so it has these guards:
 
 The sample finds a fault that is common within seconds. It finds a single forgery on one validator with a probability of only 1.6%, and on at least one of 64 with 63%. So it is no substitute for the other guards.
 
-A model that had not written the code reviewed it before it became the default, and found no fault. It added tests with chosen extreme coefficients, and with messages of up to 64 KiB.
+A model that had not written the code reviewed it before it became the default, and found no fault. The fuzz target ran 1.18 million batches on both backends without a find. The reviewer added tests with chosen extreme coefficients, and with messages of up to 64 KiB.
 
 The library also keeps ARM, batches below 128 signatures, the ingress, consensus and the clients.
 
@@ -48,6 +48,15 @@ The prototype used raw pointers and no overflow checks, and took 1.7 and 6.3 at 
 | AVX2 | 14.2; 12.8; 13.3 | **6.3; 6.3; 7.0** | 19.9; 17.6; 19.0 | **11.8; 11.1; 13.2** |
 
 That saves 0.2 cores at this rate with IFMA, and 1.0 with AVX2.
+
+On a dedicated machine whose CPU has no AVX-512, `capacity` on 8 cores, with payments of 512 bytes and the library's and the batch verifier's runs alternating in one build:
+
+| | Library | Batch verifier |
+|---|---|---|
+| Payments a second | 453,000; 470,000; 484,000 | **741,000; 812,000; 839,000** |
+| `verify`, µs per payment | 13.9; 13.5; 13.0 | 7.1; 6.5; 6.3 |
+
+The highest rate with IFMA was not measured on a dedicated machine.
 
 A batch with invalid signatures costs less than before. The batch verifier replaces the library's first pass over the whole batch, and the library then splits it once, as it did.
 

@@ -130,6 +130,17 @@ Seven validators at 30,000 payments a second, 3,000 per block, both with the bat
 
 That is 0.1 cores at 150,000 payments a second. Among 64 validators, a validator had skipped only 30% of the signatures.
 
+A dedicated machine without AVX-512 ran the same at 50,000 payments a second. The later build also has [early checks](wake-ups.md#a-starved-host), whose part was not measured apart:
+
+| | With the deferral (a051fd4f) | Without, and with early checks |
+|---|---|---|
+| Settlement p50, ms | 195; 193; 195 | **171; 172; 171** |
+| Settlement p99, ms | 276; 272; 277 | **248; 249; 251** |
+| Commit p50, ms | 135; 136; 136 | 136; 136; 137 |
+| `verify`, millicores | **217; 182; 178** | 322; 333; 304 |
+
+At 150,000 payments a second, such hosts pay up to 0.4 cores for that. They had [skipped few signatures](speed-of-0.7.0.md#what-stands-in-the-way) anyway, since they were saturated.
+
 On 64 hosts, one run of `main` each compared 0.7.0 with a build that has the batch verifier and no deferral, among other changes:
 
 | | 0.7.0 | ee05066b |

@@ -64,10 +64,22 @@ The `verify` threads were runnable for 4.2 of those, and ran for 0.9. A hypervis
 
 `spare_starved_host = false` turns the last two off.
 
+`local-slow-crash` gives two of 16 validators half of one core, and then kills 7 others. Three alternating runs of 15 s on a dedicated machine without AVX-512, in ms:
+
+| | `spare_starved_host = false` | `true` |
+|---|---|---|
+| Commit p50 | 290; 293; 216 | **157; 151; 157** |
+| Commit p99 | 847; 807; 510 | **413; 397; 355** |
+| Settlement p50 | **710; 730; 568** | 1,721; 1,602; 1,353 |
+| Settlement p99 | **1,447; 1,443; 980** | 2,751; 2,118; 2,470 |
+
+So a host that has no CPU time to spare moves its delay from the commits to the settlements.
+
 **The first early checks repeated work.** A block's job verified the batches of a running round again, so `verify` took 2.6 to 2.7 µs per payment in `capacity`, and up to 7.3 with AVX2.
 The reader now waits for such a round, and it takes 1.8 to 1.9, or 4.7 to 5.3.
 
 An early round does not isolate a forgery, since a batch that is never ordered could then cost ten times as much without a ban. A failed round marks nothing, and pauses the early checks for 10 s.
+So a Byzantine owner can keep them off without a ban. Every block is then verified after its finality, as in 0.7.0.
 
 ## Considered and not built
 
