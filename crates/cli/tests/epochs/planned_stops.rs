@@ -53,19 +53,16 @@ fn leader_resigns_before_it_stops() {
     });
     let leader = report.leader.unwrap().0;
     cluster.stop_node(&format!("validator-{leader}"), Signal::TERM);
-    cluster.wait_for_report(
-        &format!("validator-{}", (leader + 1) % 3),
-        "the resignation",
-        |report| {
-            let blame = report
-                .control
-                .as_ref()
-                .and_then(|control| control.last_blame.as_ref());
+    // The leader's blame and one other end the view, so the third validator may never blame.
+    wait_until("a validator reports the resignation", || {
+        [1, 2].into_iter().any(|offset| {
+            let report = cluster.read_status(&format!("validator-{}", (leader + offset) % 3));
+            let blame = report.and_then(|report| report.control?.last_blame);
             blame.is_some_and(|blame| {
                 blame.leader.0 == leader && blame.reason.contains("blamed itself")
             })
-        },
-    );
+        })
+    });
 }
 
 /// The caller has one stream and sends nothing again, so only the stopping node can answer.
