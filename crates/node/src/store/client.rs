@@ -371,7 +371,8 @@ mod tests {
     fn measure_upload(separate_link: bool) -> (Duration, u64) {
         let (directory, supervisor) = (tempfile::tempdir().unwrap(), Supervisor::default());
         let credentials = "access_key_id = 'node'\nsecret_access_key = 'secret'";
-        std::fs::write(directory.path().join("s3.toml"), credentials).unwrap();
+        vatrena_keys::file::write_private_file(&directory.path().join("s3.toml"), credentials)
+            .unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let config = StoreConfig {
             location: "s3://ledger/node".into(),
