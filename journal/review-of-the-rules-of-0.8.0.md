@@ -63,6 +63,12 @@ The third did not show after earlier frames of 100 bytes, but only after some of
 **Nothing was found beyond its known issue.** No statement of f validators enters the window, and no fetch waits for it. In the lanes' cluster, with 16 validators, two holders and links of 25 MB/s,
 owners that withheld 6 MB/s and signed results caused a lag of 0.3 s after the first second. An offered burst of 420 MB caused one of up to 37 s, which had ended in three of four runs after a minute. A mix with 0.7.0 was only read.
 
+On real processes, a bare quorum with a validator 14 s behind paid 300,000 rows exactly once. At 20 Mbit/s, settlement paused for 30 to 32 s, and for 28 to 38 s with 0.7.0. The machine was loaded, so the two cannot be told apart.
+
+## Early signature checks
+
+Only read. No way was found to change a result. One forged batch in 10 s, which need not be ordered, turns them off.
+
 ## Payments and the spare count
 
 On real processes, with an id window of two days:
@@ -70,6 +76,8 @@ On real processes, with an id window of two days:
 - A payment that was signed anew with a replaced key was reported as settled, renewed no id, and was paid again under a new date one day later. That held for the Python client, and for `pay` with a credential that cannot read the account.
 - A return whose `InstdAgt` and `RtrChain/CdtrAgt` named different banks paid the first of them.
 - `INSTTC01` as a proprietary instrument settled without an answer.
+
+The first and the third are fixed. On the second day, the Python client, `pay` and `pay --deadline` now report an unknown outcome, and a frozen payer still renews its ids.
 
 `issue`, `pay --deadline`, `pay-file` with a replaced key, ten spellings of amounts, four of times and eleven other quotations of agents gave right answers.
 
@@ -88,5 +96,7 @@ No report was found whose "more may fail" is too high. The one suspicion was tha
 | About 18 examples of selection | As strict on wrong answers, and five expected failures now pass. **Weaker on availability, by design:** a status that was final is now `PDNG` if the request leaves a choice, if the id was reused, or if only a resending keeps it |
 | The payment check's ambiguity | **Weaker, by the same design:** any reuse of an id excuses a `PDNG`. It no longer moves BICs, which the model and `gateway/selection.rs` do |
 | `lag_behind_withheld_batches_stops_growing`, which now includes the case of a single victim | **A regression, by design:** it passed with 0.7.0, and is an expected failure. Its limits are unchanged |
-| The lag and the backlog while withholders sign no results | **Looser:** up to 11 s instead of 8 s, and of 4 s after half a minute; 1,000 MB instead of 700 MB in the first case. The second case fell from 1,100 to 800 MB |
+| The lag and the backlog while withholders sign no results; false reports of progress | **Regressions, by design.** The first replacements were looser (11 s instead of 8 s, 1,000 MB instead of 700 MB). The former limits are now expected failures with known issues, beside tests of the new bounds |
+| The client's renewals, split in two | As strict. The former test asserted the behavior that paid twice |
+| A leader's resignation, which either other validator may now observe | As strict: it still requires that the leader blamed itself |
 | A slow minority | **Replaced by another claim:** it no longer stays within 15 s, but does not slow the ledger, and catches up once the load fits its links |
