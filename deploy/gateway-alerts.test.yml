@@ -24,8 +24,9 @@ tests:
       - { series: 'vatrena_gateway_late_answers_total{instance="a"}', values: 0+1x60 }
       - { series: 'vatrena_gateway_unreadable_payloads_total{instance="a"}', values: 0x30 1x29 }
       - { series: 'vatrena_gateway_expiry_timestamp_seconds{instance="a", kind="credential"}', values: 86400x60 }
+      - { series: 'vatrena_gateway_reload_failed{instance="a", kind="hubs"}', values: 1x60 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
         exp_samples:
-          - { labels: "{}", value: 7 }
+          - { labels: "{}", value: 8 }

@@ -60,3 +60,11 @@ groups:
         annotations:
           summary: "The {{ $labels.kind }} of {{ $labels.instance }} has expired, or will within a week"
           action: "Replace it; see docs/gateway.md"
+
+      - alert: VatrenaGatewayReloadFailed
+        expr: vatrena_gateway_reload_failed == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its changed {{ $labels.kind }}, and keeps the previous state"
+          action: "The gateway's log has the cause. Correct the file before the next restart"

@@ -132,6 +132,8 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [What a message selects, and what a hub reads](messages-about-payments.md)
 - [One search for second payments and false statuses](search-over-payments-and-messages.md)
 - [One key selects a payment, and the model test](one-key-selects-a-payment.md), which supersedes the selection in the two before it
+- [Streams of the hub's inbox](inbox-streams.md)
+- [Hubs, the audit log and reloading](hubs-and-reloading.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
 
 ## Structure and operation

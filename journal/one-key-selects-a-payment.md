@@ -31,6 +31,7 @@ The same rule closes most moves from before version 3, which the ledger has not 
 - **`TM01` for every holder before the horizon was too strict.** A hub that resends under a UETR with a later date lost the status that 0.7.0 gave it. A second payment with a date in the window has left a marker that is still in force, so such a request is safe.
 - **A `seq:` id names its payer, but not its direction.** The first version needed no agent for it, and a bank's request about a lost onward payment got the status of the credit.
 - **Not every quoted date is the payment's.** A request about a return has the date of the return, and the agents of its payment. The first version let that date vouch for a moved BIC, which 1 of 21,000 histories found.
+- **`RtrChain/CdtrAgt` was only a fallback for the sender.** A return whose chain named one bank and whose `InstdAgt` another paid the second. It now counts as one more id of the receiver. An independent test found that, since the model's messages never contradict themselves.
 - **Delivering a literal short form as it is** would let a return select the longer id. It now moves to a `SplmtryData`, and the customer data stays.
 
 ## The model test

@@ -13,7 +13,7 @@ use rcgen::{
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use vatrena_client::{Client, Credential, Grant, Scope};
-use vatrena_gateway::{GatewayConfig, hub_client::GatewayEndpoint};
+use vatrena_gateway::{GatewayConfig, HubList, hub_client::GatewayEndpoint, read_fingerprint};
 use vatrena_keys::file::write_private_file;
 use vatrena_node::setup::PortBlock;
 use vatrena_sender::output_file::write_file;
@@ -31,6 +31,7 @@ pub const GATEWAY_PORT_COUNT: u16 = 2;
 
 const HOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const CREDENTIAL_NAME: &str = "gateway.credential";
+const HUBS_NAME: &str = "hubs.toml";
 const CA_NAME: &str = "ca.pem";
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -117,6 +118,8 @@ fn write_directory(
         GatewayConfig::parse(&fs::read_to_string(&config_path)?, Path::new(""))?
     } else {
         write_certificates(directory, member)?;
+        let table = HubList::format_table("hub", read_fingerprint(&directory.join("hub.pem"))?);
+        write_file(&directory.join(HUBS_NAME), table.as_bytes())?;
         let defaults = ClientConfig::create_initial();
         let client_config = ClientConfig {
             genesis: Path::new("..").join(&defaults.genesis),
@@ -128,6 +131,7 @@ fn write_directory(
         client_config.write_file(&directory.join(CLIENT_CONFIG_NAME))?;
         GatewayConfig {
             client_ca_file: CA_NAME.into(),
+            hubs_file: Some(HUBS_NAME.into()),
             ..GatewayConfig::default()
         }
     };

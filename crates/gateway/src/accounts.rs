@@ -104,6 +104,9 @@ impl Gateway {
 
     pub(crate) async fn refresh_accounts(self: Arc<Self>) {
         loop {
+            if let Err(error) = self.check_decryption_key() {
+                tracing::error!("{error}");
+            }
             match self.read_current_snapshot().await {
                 Ok(snapshot) => {
                     for (account, cause) in snapshot.iterate_key_errors() {
@@ -177,7 +180,9 @@ impl Gateway {
                 .ok()
                 .filter(|payer| payer.member == self.member)
             {
-                self.metrics.record_funds(&account, &payer.currency);
+                self.resources
+                    .metrics
+                    .record_funds(&account, &payer.currency);
                 match self.load_signer(&account) {
                     Ok(signer) => _ = snapshot.keys.insert(account.id, signer),
                     Err(error) => payer.key_error = Some(format!("{error:#}")),

@@ -31,8 +31,10 @@ pub struct GatewayConfig {
     /// The server's certificate chain and its private key, in PEM.
     pub certificate_file: PathBuf,
     pub key_file: PathBuf,
-    /// Any holder of a certificate of one of these authorities can pay from the bank's settlement accounts.
+    /// Without `hubs_file`, any holder of a certificate of these authorities can pay from the bank's accounts.
     pub client_ca_file: PathBuf,
+    /// Lists the keys that may use the gateway, and their permissions.
+    pub hubs_file: Option<PathBuf>,
     /// Whether a client needs no certificate, as behind a proxy that authenticates it.
     pub anonymous_access: bool,
     /// Applies separately to payments, to answers and to all other transactions, in bursts of one second.
@@ -55,6 +57,7 @@ impl Default for GatewayConfig {
             certificate_file: "server.pem".into(),
             key_file: "server.key".into(),
             client_ca_file: "client-ca.pem".into(),
+            hubs_file: None,
             anonymous_access: false,
             max_transactions_per_s: 50_000,
             buffer_mib: 1_024,
@@ -89,12 +92,19 @@ impl GatewayConfig {
                 range.end()
             );
         }
+        ensure!(
+            config.hubs_file.is_none() || !config.anonymous_access,
+            "hubs_file names clients by their certificates, so anonymous_access must be false"
+        );
         for path in [
             &mut config.client_config,
             &mut config.certificate_file,
             &mut config.key_file,
             &mut config.client_ca_file,
-        ] {
+        ]
+        .into_iter()
+        .chain(&mut config.hubs_file)
+        {
             *path = directory.join(&path);
         }
         Ok(config)

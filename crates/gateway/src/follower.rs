@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -75,7 +74,7 @@ async fn join_tasks<T>(
 }
 
 impl Gateway {
-    pub(crate) async fn follow_feed(self: Arc<Self>) -> Result<()> {
+    pub(crate) async fn follow_feed(self: Arc<Self>) {
         // The sender is a field of `self`, so the wait cannot fail.
         _ = self.accounts.subscribe().wait_for(Option::is_some).await;
         let cursor = SavedCursor::from_height(Height(self.bank.client.get_high_water_mark() + 1));
@@ -87,13 +86,10 @@ impl Gateway {
             let free_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
             WriterQueue { parts, free_bytes }
         });
-        tokio::select! {
-            result = self.read_pages(cursor, &queues) => result,
-            Some(result) = writers.join_next() => Ok(result?),
-        }
+        self.read_pages(cursor, &queues).await
     }
 
-    async fn read_pages(&self, cursor: SavedCursor, queues: &[WriterQueue]) -> Result<()> {
+    async fn read_pages(&self, cursor: SavedCursor, queues: &[WriterQueue]) {
         // The deliveries of instant payments must not wait behind the lookups of status requests.
         let mut reader = (self.bank.client.clone_with_read_queue())
             .read_feed(FeedSubject::Member(self.member), cursor)
@@ -104,7 +100,6 @@ impl Gateway {
         loop {
             match result {
                 Ok(page) => {
-                    self.check_decryption_key()?;
                     let range = std::mem::replace(&mut start, *page.next_cursor)..start;
                     self.distribute_page(page, range, queues);
                 }
@@ -122,6 +117,10 @@ impl Gateway {
         let agent = self.create_agent(&snapshot);
         self.sender.record_feed_entries(&page.entries);
         self.open_payments.record_entries(agent, &page.entries);
+        // Without the key, a writer would reduce every message, and reject every instant payment.
+        if self.check_decryption_key().is_err() {
+            return;
+        }
         // Under load, the client has always verified a later block by the time that a page arrives.
         let is_recent = |entry: &SettlementReceipt| {
             (agent.now_ms).saturating_sub(entry.proof.header.timestamp_ms) < MAX_ENTRY_AGE_MS
@@ -141,7 +140,7 @@ impl Gateway {
                 is_current,
             };
             if !queues[stream as usize].try_push_part(part, page_bytes) {
-                self.metrics.count_skipped_page(stream);
+                self.resources.metrics.count_skipped_page(stream);
             }
         }
     }
@@ -195,7 +194,7 @@ impl Gateway {
             unreadable_reservation,
         } = self.create_agent(snapshot).deliver_entry(receipt);
         if let Some(error) = payload_error {
-            self.metrics.unreadable_payloads.inc();
+            self.resources.metrics.unreadable_payloads.inc();
             let (position, payer) = (receipt.get_position(), receipt.transaction.get_body().payer);
             tracing::warn!("the payload from {payer} at {position} is not forwarded: {error:#}");
         }
@@ -206,7 +205,7 @@ impl Gateway {
             );
         }
         for message in &messages {
-            self.metrics.count_incoming(message.message_type);
+            self.resources.metrics.count_incoming(message.message_type);
         }
         Entry::new(receipt, stream, &messages)
     }
@@ -220,7 +219,7 @@ impl Gateway {
     ) {
         let rejection =
             Some(ReasonCode::from_bytes(b"FF01").expect("the code has four characters"));
-        let Some(_permit) = self.admission.admit_automatic_rejection() else {
+        let Some(_permit) = self.resources.admission.admit_automatic_rejection() else {
             return;
         };
         let send_rejection = async {

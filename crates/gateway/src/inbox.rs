@@ -164,15 +164,15 @@ impl Gateway {
         let started_at = Instant::now();
         let deadline = started_at + Duration::from_secs(query.wait_s);
         let mut page = Page::new(self.resolve_cursor(query.cursor).await?);
-        let (mut changes, mut is_stopping) = (
+        let (mut changes, mut is_ending) = (
             self.recent_messages.subscribe_changes(),
-            self.is_stopping.subscribe(),
+            self.is_ending.subscribe(),
         );
         loop {
             changes.mark_unchanged();
             let is_cached =
                 (self.readers).extend_from_cache(&self.recent_messages, &mut page, query.filter);
-            let must_answer = Instant::now() >= deadline || *is_stopping.borrow_and_update();
+            let must_answer = Instant::now() >= deadline || *is_ending.borrow_and_update();
             let is_cache_current = || {
                 query.filter.streams.iter().all(|stream| {
                     let time = self.recent_messages.get_current_time(stream);
@@ -193,7 +193,7 @@ impl Gateway {
             if !has_more {
                 tokio::select! {
                     _ = changes.changed() => {}
-                    _ = is_stopping.changed() => {}
+                    _ = is_ending.changed() => {}
                     () = sleep_until(deadline) => {}
                 }
             }
@@ -247,8 +247,7 @@ impl Gateway {
         let mut is_at_head = false;
         if reader.receipts.is_empty() {
             let feed_page = limit_duration(reader.feed.read_page()).await??;
-            self.check_decryption_key()
-                .map_err(HttpError::create_unavailable)?;
+            (self.check_decryption_key()).map_err(HttpError::create_unavailable)?;
             is_at_head = feed_page.is_at_head();
             reader.receipts = feed_page.entries.into();
         }

@@ -31,6 +31,7 @@ pub struct Metrics {
     pub connections: Gauge,
     failed_handshakes: Family<Labels<1>, Counter>,
     expiries: Family<Labels<1>, Gauge>,
+    failed_reloads: Family<Labels<1>, Gauge>,
 }
 
 impl Metrics {
@@ -50,6 +51,7 @@ impl Metrics {
             connections: Gauge::default(),
             failed_handshakes: Family::default(),
             expiries: Family::default(),
+            failed_reloads: Family::default(),
         };
         let registry = &mut metrics.registry;
         registry.register(
@@ -117,6 +119,11 @@ impl Metrics {
             "The Unix time at which a certificate, a revocation list or the credential expires",
             metrics.expiries.clone(),
         );
+        registry.register(
+            "reload_failed",
+            "Whether the files of this kind have changed and cannot be used, so that the previous ones are in force",
+            metrics.failed_reloads.clone(),
+        );
         // An alert on an increase needs the series before its first event.
         for status in [
             StatusCode::OK,
@@ -150,10 +157,16 @@ impl Metrics {
             .inc();
     }
 
-    pub fn record_expiry(&self, kind: &'static str, expires_at_s: i64) {
-        self.expiries
-            .get_or_create(&[("kind", kind)])
-            .set(expires_at_s);
+    /// Takes each kind, and the Unix time in seconds at which it expires.
+    pub fn replace_expiries<'a>(&self, expiries: impl Iterator<Item = &'a (&'static str, i64)>) {
+        self.expiries.clear();
+        for &(kind, expires_at_s) in expiries {
+            (self.expiries.get_or_create(&[("kind", kind)])).set(expires_at_s);
+        }
+    }
+
+    pub fn record_reload(&self, kind: &'static str, is_loaded: bool) {
+        (self.failed_reloads.get_or_create(&[("kind", kind)])).set((!is_loaded).into());
     }
 
     pub fn count_response(&self, status: StatusCode) {

@@ -14,8 +14,12 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
 use vatrena_payments::Stream;
 
+use crate::InboxQuery;
+use crate::audit_log::AuditLine;
 use crate::error::HttpError;
-use crate::{Gateway, InboxQuery};
+use crate::hubs::compute_sha256;
+use crate::service::Service;
+use crate::tls::HubCertificate;
 
 const MESSAGES_PATH: &str = "/v1/messages";
 const MAX_BODY_BYTES: usize = 4 << 20;
@@ -37,17 +41,42 @@ pub enum Audience {
     Operator,
 }
 
-impl Gateway {
+impl Service {
+    /// `certificate` is that of a hub's connection, unless the gateway has `anonymous_access`.
     pub(crate) async fn handle_request(
         &self,
         request: Request<Incoming>,
         audience: Audience,
+        certificate: Option<&HubCertificate>,
     ) -> HttpResponse {
         let has_messages = audience == Audience::Hub && request.uri().path() == MESSAGES_PATH;
-        let result = match (request.method(), request.uri().path()) {
-            (&Method::POST, _) if has_messages => self.post_message(request).await,
+        let result = match has_messages && request.method() == Method::POST {
+            true => self.post_message(request, certificate).await,
+            false => Box::pin(self.serve_read(request, audience, certificate)).await,
+        };
+        let response = result.unwrap_or_else(create_error_response);
+        if has_messages {
+            self.resources.metrics.count_response(response.status());
+        }
+        response
+    }
+
+    async fn serve_read(
+        &self,
+        request: Request<Incoming>,
+        audience: Audience,
+        certificate: Option<&HubCertificate>,
+    ) -> Result<HttpResponse, HttpError> {
+        let path = request.uri().path();
+        self.check_certificate(certificate)?;
+        // The certificate of a load balancer needs no entry in the list.
+        if audience == Audience::Hub && !matches!(path, "/ready" | "/health") {
+            self.authorize_hub(certificate)?;
+        }
+        let has_messages = audience == Audience::Hub && path == MESSAGES_PATH;
+        match (request.method(), path) {
             (&Method::GET, _) if has_messages => {
-                Box::pin(self.get_messages(request.uri().query().unwrap_or_default())).await
+                (self.get_messages(request.uri().query().unwrap_or_default(), certificate)).await
             }
             _ if has_messages => Err(HttpError::new(
                 StatusCode::METHOD_NOT_ALLOWED,
@@ -62,7 +91,9 @@ impl Gateway {
             }
             (&Method::GET, "/metrics") => Ok(create_response(
                 METRICS_TYPE,
-                self.metrics.format_text(self.check_readiness().is_ok()),
+                self.resources
+                    .metrics
+                    .format_text(self.check_readiness().is_ok()),
             )),
             (&Method::GET, "/openapi.json") => {
                 Ok(create_response(JSON_TYPE, include_str!("../openapi.json")))
@@ -71,49 +102,86 @@ impl Gateway {
                 StatusCode::NOT_FOUND,
                 "unknown path or method; see /openapi.json",
             )),
-        };
-        let response = result.unwrap_or_else(create_error_response);
-        if has_messages {
-            self.metrics.count_response(response.status());
         }
-        response
     }
 
     fn check_readiness(&self) -> Result<(), HttpError> {
         let is_recent = |time: Instant| time.elapsed() < MAX_STATE_AGE;
+        let gateway = self.get_gateway();
         let cause = if self.is_draining.load(Relaxed) {
             "the gateway is stopping"
-        } else if let Some(violation) = self.server_validity.find_violation() {
+        } else if let Some(violation) = self.get_acceptor().server_validity.find_violation() {
             return Err(HttpError::create_unavailable(violation));
-        } else if !is_recent(self.get_snapshot()?.read_at) {
+        } else if let Err(error) = gateway.check_decryption_key() {
+            return Err(HttpError::create_unavailable(error));
+        } else if !is_recent(gateway.get_snapshot()?.read_at) {
             "the network has not proven the bank's accounts recently"
-        } else if let Some((account, _)) = self.get_snapshot()?.iterate_key_errors().min() {
+        } else if let Some((account, _)) = gateway.get_snapshot()?.iterate_key_errors().min() {
             &format!("the gateway cannot sign for {account}; see its log")
-        } else if !self
+        } else if !gateway
             .recent_messages
             .get_current_time(Stream::Instant)
             .is_some_and(is_recent)
         {
             "the bank's feed is behind"
         } else {
-            return Ok(());
+            return self.audit_log.check_backlog();
         };
         Err(HttpError::create_unavailable(cause))
     }
 
-    async fn get_messages(&self, query: &str) -> Result<HttpResponse, HttpError> {
+    async fn get_messages(
+        &self,
+        query: &str,
+        certificate: Option<&HubCertificate>,
+    ) -> Result<HttpResponse, HttpError> {
         let query = InboxQuery::parse(query).map_err(HttpError::create_invalid)?;
-        Ok(create_response(JSON_TYPE, self.read_messages(query).await?))
+        let (gateway, streams) = (self.get_gateway(), query.filter.streams);
+        let check_access = || self.authorize_hub(certificate)?.check_reading(streams);
+        check_access()?;
+        (gateway.check_decryption_key()).map_err(HttpError::create_unavailable)?;
+        let page = gateway.read_messages(query).await?;
+        // The hub may have lost its permission during a long poll.
+        check_access()?;
+        Ok(create_response(JSON_TYPE, page))
     }
 
-    async fn post_message(&self, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
+    async fn post_message(
+        &self,
+        request: Request<Incoming>,
+        certificate: Option<&HubCertificate>,
+    ) -> Result<HttpResponse, HttpError> {
+        let mut pending = match self.audit_log.begin_line() {
+            Ok(pending) => pending,
+            Err(error) => {
+                discard_body(request.into_body());
+                return Err(error);
+            }
+        };
+        let line = &mut pending.line;
+        line.public_key_sha256 = certificate.map(|certificate| certificate.fingerprint);
+        let result = self.submit_request(request, certificate, line).await;
+        line.http_status = Some(
+            (result.as_ref())
+                .map_or_else(|error| error.status, Response::status)
+                .as_u16(),
+        );
+        result
+    }
+
+    async fn submit_request(
+        &self,
+        request: Request<Incoming>,
+        certificate: Option<&HubCertificate>,
+        audit_line: &mut AuditLine,
+    ) -> Result<HttpResponse, HttpError> {
         let started_at = Instant::now();
         let (head, mut body) = request.into_parts();
         let read_request = async {
-            Ok((
-                parse_content_type(&head.headers)?,
-                self.read_body(&mut body).await?,
-            ))
+            let hub = self.authorize_hub(certificate)?;
+            audit_line.hub.clone_from(&hub.name);
+            let encoding = parse_content_type(&head.headers)?;
+            Ok((encoding, self.read_body(&mut body).await?))
         };
         let result = timeout(BODY_TIMEOUT, read_request)
             .await
@@ -124,8 +192,13 @@ impl Gateway {
             });
         drop(head);
         let (encoding, body) = result.inspect_err(|_| discard_body(body))?;
-        let report = self.submit_message(body, encoding).await?;
-        self.metrics.record_submission(started_at.elapsed());
+        audit_line.body_sha256 = Some(compute_sha256(&body.0));
+        // A hub can take seconds for its body, and may have lost its permission meanwhile.
+        let (hub, gateway) = (self.authorize_hub(certificate)?, self.get_gateway());
+        let report = (gateway.submit_message(body, encoding, (&hub, audit_line))).await?;
+        self.resources
+            .metrics
+            .record_submission(started_at.elapsed());
         Ok(create_response(XML_TYPE, report))
     }
 
@@ -133,7 +206,7 @@ impl Gateway {
         &self,
         body: &mut Incoming,
     ) -> Result<(Vec<u8>, SemaphorePermit<'_>), HttpError> {
-        let (mut bytes, mut permit) = (Vec::new(), self.admission.admit_body(0)?);
+        let (mut bytes, mut permit) = (Vec::new(), self.resources.admission.admit_body(0)?);
         loop {
             if bytes.len() as u64 + body.size_hint().lower() > MAX_BODY_BYTES as u64 {
                 let message = format_args!("the body has more than {MAX_BODY_BYTES} bytes");
@@ -143,18 +216,11 @@ impl Gateway {
                 return Ok((bytes, permit));
             };
             if let Some(data) = frame.map_err(HttpError::create_unavailable)?.data_ref() {
-                permit.merge(self.admission.admit_body(data.len())?);
+                permit.merge(self.resources.admission.admit_body(data.len())?);
                 bytes.extend_from_slice(data);
             }
         }
     }
-}
-
-/// Answers a request on a connection whose certificate is no longer valid.
-pub fn refuse_certificate(request: Request<Incoming>, error: &rustls::Error) -> HttpResponse {
-    discard_body(request.into_body());
-    let message = format_args!("{error}; connect again with a valid certificate");
-    create_error_response(HttpError::new(StatusCode::FORBIDDEN, message))
 }
 
 /// Many clients read no answer until they have sent the whole body, and would only see a reset.

@@ -20,9 +20,10 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use vatrena_client::host_check::check_operator_host;
 
-use crate::routes::{Audience, refuse_certificate};
-use crate::tls::{HubAcceptor, HubCertificate};
-use crate::{Gateway, GatewayConfig, tls};
+use crate::GatewayConfig;
+use crate::routes::Audience;
+use crate::service::Service;
+use crate::tls::HubCertificate;
 
 const LISTEN_BACKLOG: u32 = 4_096;
 const MAX_OPERATOR_CONNECTIONS: usize = 64;
@@ -41,12 +42,11 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Listeners {
     hub: TcpListener,
-    pub acceptor: HubAcceptor,
     operator: Option<TcpListener>,
 }
 
 impl Listeners {
-    pub async fn bind_ports(config: &GatewayConfig) -> Result<Self> {
+    pub fn bind_ports(config: &GatewayConfig) -> Result<Self> {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(
             Resource::Nofile,
@@ -56,7 +56,6 @@ impl Listeners {
             },
         )?;
         Ok(Self {
-            acceptor: tls::create_acceptor(config)?,
             hub: bind_port(config.listen)?,
             operator: config.operator_listen.map(bind_port).transpose()?,
         })
@@ -65,53 +64,47 @@ impl Listeners {
     /// The operator port stays open until the hubs' requests have ended.
     pub async fn serve_connections(
         self,
-        gateway: &Arc<Gateway>,
+        service: &Arc<Service>,
         wait_for_signal: impl AsyncFnMut(),
     ) {
-        tracing::info!("listening on {}", gateway.config.listen);
+        tracing::info!("listening on {}", service.resources.config.listen);
         let serve_operator = async {
             let Some(listener) = &self.operator else {
                 return std::future::pending().await;
             };
             let serve_stream =
-                |stream, _| serve_http(gateway.clone(), stream, Audience::Operator, None);
+                |stream, _| serve_http(service.clone(), stream, Audience::Operator, None);
             accept_connections(listener, MAX_OPERATOR_CONNECTIONS, serve_stream).await
         };
         tokio::select! {
-            () = serve_hubs(gateway, self.hub, self.acceptor, wait_for_signal) => {}
+            () = serve_hubs(service, self.hub, wait_for_signal) => {}
             () = serve_operator => {}
         }
     }
 }
 
 async fn serve_hubs(
-    gateway: &Arc<Gateway>,
+    service: &Arc<Service>,
     listener: TcpListener,
-    acceptor: HubAcceptor,
     mut wait_for_signal: impl AsyncFnMut(),
 ) {
     let shutdown = GracefulShutdown::new();
-    let serve_stream = |stream, peer| {
-        serve_tls(
-            gateway.clone(),
-            acceptor.clone(),
-            (stream, peer),
-            shutdown.watcher(),
-        )
-    };
+    let serve_stream =
+        |stream, peer| serve_tls(service.clone(), (stream, peer), shutdown.watcher());
     let drain_gateway = async {
         wait_for_signal().await;
-        gateway.is_draining.store(true, Relaxed);
-        let delay = Duration::from_secs(gateway.config.drain_delay_s as u64);
+        service.is_draining.store(true, Relaxed);
+        let delay = Duration::from_secs(service.resources.config.drain_delay_s as u64);
         tracing::info!("stopping in {delay:?}, or at a second signal");
         _ = timeout(delay, wait_for_signal()).await;
     };
     tokio::select! {
         () = drain_gateway => {}
-        () = accept_connections(&listener, gateway.config.max_connections, serve_stream) => {}
+        () = accept_connections(&listener, service.resources.config.max_connections, serve_stream) => {}
     }
     drop(listener);
-    gateway.is_stopping.send_replace(true);
+    service.is_stopping.send_replace(true);
+    service.get_gateway().is_ending.send_replace(true);
     _ = timeout(STOP_TIMEOUT, shutdown.shutdown()).await;
 }
 
@@ -157,25 +150,27 @@ async fn accept_connections<F>(
 
 /// The gateway's stop waits until `_watcher` is dropped.
 async fn serve_tls(
-    gateway: Arc<Gateway>,
-    acceptor: HubAcceptor,
+    service: Arc<Service>,
     (stream, peer): (TcpStream, SocketAddr),
     _watcher: Watcher,
 ) {
-    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept_stream(stream))
-        .await
-        .unwrap_or_else(|error| Err(error.into()))
+    match timeout(
+        HANDSHAKE_TIMEOUT,
+        service.get_acceptor().accept_stream(stream),
+    )
+    .await
+    .unwrap_or_else(|error| Err(error.into()))
     {
-        Ok((stream, certificate)) => serve_http(gateway, stream, Audience::Hub, certificate).await,
+        Ok((stream, certificate)) => serve_http(service, stream, Audience::Hub, certificate).await,
         Err(error) => {
-            let cause = gateway.handshake_failures.record_failure(peer, &error);
-            gateway.metrics.count_failed_handshake(cause);
+            let cause = service.handshake_failures.record_failure(peer, &error);
+            service.resources.metrics.count_failed_handshake(cause);
         }
     }
 }
 
 async fn serve_http(
-    gateway: Arc<Gateway>,
+    service: Arc<Service>,
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     audience: Audience,
     certificate: Option<HubCertificate>,
@@ -200,28 +195,29 @@ async fn serve_http(
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     let certificate_refused = Notify::new();
-    let service = service_fn(|request| {
-        let gateway = gateway.clone();
-        let validity = (certificate.as_ref())
-            .map_or(Ok(()), HubCertificate::check_validity)
-            .inspect_err(|_| certificate_refused.notify_one());
+    let certificate = certificate.map(Arc::new);
+    let handler = service_fn(|request| {
+        let (service, certificate) = (service.clone(), certificate.clone());
+        if service.check_certificate(certificate.as_deref()).is_err() {
+            certificate_refused.notify_one();
+        }
         async move {
             if audience == Audience::Operator
-                && let Err(text) = check_operator_host(&request, &gateway.config.operator_hosts)
+                && let Err(text) =
+                    check_operator_host(&request, &service.resources.config.operator_hosts)
             {
                 let mut response = Response::new(text.into());
                 *response.status_mut() = StatusCode::MISDIRECTED_REQUEST;
                 return Ok(response);
             }
-            Ok::<_, Infallible>(match validity {
-                Ok(()) => gateway.handle_request(request, audience).await,
-                Err(error) => refuse_certificate(request, &error),
-            })
+            Ok::<_, Infallible>(
+                (service.handle_request(request, audience, certificate.as_deref())).await,
+            )
         }
     });
-    gateway.metrics.connections.inc();
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let mut is_stopping = gateway.is_stopping.subscribe();
+    service.resources.metrics.connections.inc();
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), handler));
+    let mut is_stopping = service.is_stopping.subscribe();
     let wait_for_end = async {
         tokio::select! {
             _ = is_stopping.wait_for(|&is_stopping| is_stopping), if audience == Audience::Hub => {}
@@ -239,5 +235,5 @@ async fn serve_http(
     if let Err(error) = result {
         tracing::debug!("a connection has failed: {error}");
     }
-    gateway.metrics.connections.dec();
+    service.resources.metrics.connections.dec();
 }

@@ -14,13 +14,15 @@ use vatrena_payments::{
     Agent, FileOptions, Finding, Inquiry, Network, Payment, Plan, PlannedAnswer, PlannedRow,
     Report, StoredPayment, Stream,
 };
-use vatrena_sender::Answer;
-use vatrena_types::{AccountId, Claim, SettlementReceipt};
+use vatrena_sender::{Answer, SendError};
+use vatrena_types::{AccountId, Claim, MessageSigner, SettlementReceipt};
 
 use crate::Gateway;
-use crate::accounts::{AccountSnapshot, MAX_DIRECTORY_AGE};
+use crate::accounts::{AccountSnapshot, MAX_DIRECTORY_AGE, Signer};
 use crate::admission::OriginalPermit;
+use crate::audit_log::AuditLine;
 use crate::error::HttpError;
+use crate::hubs::Hub;
 
 /// Parsing a larger body would delay the other tasks of its thread.
 const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
@@ -51,17 +53,23 @@ impl Gateway {
         &self,
         (body, body_permit): (Vec<u8>, SemaphorePermit<'_>),
         encoding: Option<&'static Encoding>,
+        (hub, audit_line): (&Hub, &mut AuditLine),
     ) -> Result<String, HttpError> {
         let mut snapshot = self.get_snapshot()?;
         let request = self.parse_request(&body, encoding)?;
-        let (message_type, transaction_count) = match &request {
-            Request::Transfers(file) => (MessageType::CreditTransfer, file.rows.len()),
-            Request::References(message) => (message.message_type, message.references.len()),
+        audit_line.record_request(&request);
+        let message_type = request.get_message_type();
+        hub.check_sending(message_type)?;
+        (self.check_decryption_key()).map_err(HttpError::create_unavailable)?;
+        let transaction_count = match &request {
+            Request::Transfers(file) => file.rows.len(),
+            Request::References(message) => message.references.len(),
         };
         self.admit_instant_payments(&request)?;
-        let _permit = self
-            .admission
-            .admit_message(message_type, transaction_count, body.len())?;
+        let _permit =
+            self.resources
+                .admission
+                .admit_message(message_type, transaction_count, body.len())?;
         drop(body_permit);
         let submission = self.create_submission(&snapshot);
         let plan = match submission.plan_request(request) {
@@ -80,8 +88,11 @@ impl Gateway {
                 submission.send_references(message, inquiries).await?
             }
         };
+        audit_line.record_statuses(&reports);
         for (_, status) in &reports {
-            self.metrics.count_transaction(message_type, status);
+            self.resources
+                .metrics
+                .count_transaction(message_type, status);
         }
         let header = MessageHeader {
             id: format!("{:032x}", rand::random::<u128>()),
@@ -103,7 +114,7 @@ impl Gateway {
         {
             let timeout_ms = self.get_genesis().get_rules().get_instant_timeout_ms();
             let heights = (self.sender.get_settled_height(), feed_end);
-            (self.admission).admit_instant_payments(
+            (self.resources.admission).admit_instant_payments(
                 count,
                 Duration::from_millis(timeout_ms),
                 heights,
@@ -152,7 +163,7 @@ impl Submission<'_> {
         let plan = match request {
             Request::Transfers(file) => {
                 let options = FileOptions {
-                    is_unpaid_before_upgrade: self.gateway.config.unpaid_before_upgrade,
+                    is_unpaid_before_upgrade: self.gateway.resources.config.unpaid_before_upgrade,
                     ..FileOptions::default()
                 };
                 let accounts = (&self.snapshot.payers, self.snapshot.get_void_signer()?);
@@ -223,9 +234,29 @@ impl Submission<'_> {
         let signer = signer.ok_or_else(|| {
             HttpError::create_unavailable("the key of the settlement account is missing")
         })?;
-        let key = self.snapshot.get_key(signer)?;
-        self.gateway.sender.send_row(row, signer, key).await?;
+        let (sender, key) = (&self.gateway.sender, self.snapshot.get_key(signer)?);
+        if let Err(error) = sender.send_row(row, signer, key).await {
+            let key = Box::pin(self.find_next_key(signer, error)).await?;
+            Box::pin(sender.send_row(row, signer, &key)).await?;
+        }
         Ok(row.get_iso_status())
+    }
+
+    /// Returns the key of `account` if a rotation since the snapshot may have caused `error`, and otherwise that error.
+    /// Sending again is safe, as for a hub.
+    async fn find_next_key(
+        self,
+        account: AccountId,
+        error: SendError,
+    ) -> Result<Signer, HttpError> {
+        if error.may_have_wrong_key()
+            && let Ok(snapshot) = self.gateway.read_current_snapshot().await
+            && let key = snapshot.get_key(account)?
+            && key.get_public_key() != self.snapshot.get_key(account)?.get_public_key()
+        {
+            return Ok(key.clone());
+        }
+        Err(error.into())
     }
 
     async fn send_references(
@@ -259,7 +290,7 @@ impl Submission<'_> {
         let process_inquiry = async {
             let original_permit = match inquiry.reference.action {
                 Action::FollowUp(_) => {
-                    Some(Box::pin(self.gateway.admission.reserve_original()).await?)
+                    Some(Box::pin(self.gateway.resources.admission.reserve_original()).await?)
                 }
                 _ => None,
             };
@@ -313,7 +344,13 @@ impl Network for Exchange<'_> {
             rejection: planned.rejection,
         };
         let key = snapshot.get_key(answer.payee)?;
-        Ok(gateway.sender.send_answer(answer, key).await?)
+        match gateway.sender.send_answer(answer, key).await {
+            Ok(is_answered) => Ok(is_answered),
+            Err(error) => {
+                let key = Box::pin(self.submission.find_next_key(answer.payee, error)).await?;
+                Ok(Box::pin(gateway.sender.send_answer(answer, &key)).await?)
+            }
+        }
     }
 
     async fn send_follow_up(&mut self, row: &mut PlannedRow) -> Result<(), HttpError> {
@@ -336,7 +373,11 @@ impl Network for Exchange<'_> {
     ) -> Result<(), HttpError> {
         let (sender, signer) = (&self.submission.gateway.sender, self.get_void_signer()?);
         let signer = (signer, self.submission.snapshot.get_key(signer)?);
-        Ok(sender.renew_ids(payment, Some(receipt), signer).await?)
+        if let Err(error) = sender.renew_ids(payment, Some(receipt), signer).await {
+            let key = self.submission.find_next_key(signer.0, error).await?;
+            (sender.renew_ids(payment, Some(receipt), (signer.0, &key))).await?;
+        }
+        Ok(())
     }
 
     fn get_void_signer(&self) -> Result<AccountId, HttpError> {

@@ -15,8 +15,10 @@ use rustls::{RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use vatrena_keys::file::read_private_file;
+use vatrena_types::Digest;
 
 use crate::GatewayConfig;
+use crate::hubs::compute_fingerprint;
 use crate::validity::{Validity, find_next_update_s};
 
 pub fn create_provider() -> Arc<CryptoProvider> {
@@ -24,7 +26,6 @@ pub fn create_provider() -> Arc<CryptoProvider> {
 }
 
 /// Authenticates the hub's connections.
-#[derive(Clone)]
 pub struct HubAcceptor {
     acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
@@ -42,35 +43,35 @@ impl HubAcceptor {
         let verified_at_s = UnixTime::now().as_secs();
         let stream = self.acceptor.accept(stream).await?;
         let chain = stream.get_ref().1.peer_certificates();
-        let certificate = chain.map(|chain| HubCertificate {
-            chain: chain.to_vec(),
-            verifier: self.verifier.clone(),
-            verified_at_s: verified_at_s.into(),
+        let certificate = chain.map(|chain| {
+            Ok::<_, std::io::Error>(HubCertificate {
+                fingerprint: compute_fingerprint(&chain[0]).map_err(std::io::Error::other)?,
+                chain: chain.to_vec(),
+                verified_at_s: verified_at_s.into(),
+            })
         });
+        let certificate = certificate.transpose()?;
         Ok((stream, certificate))
     }
-}
 
-/// The certificate chain of an open connection, which may outlive it.
-pub struct HubCertificate {
-    chain: Vec<CertificateDer<'static>>,
-    verifier: Arc<dyn ClientCertVerifier>,
-    /// The validity of a certificate is stated in whole seconds, so one check in each suffices.
-    verified_at_s: AtomicU64,
-}
-
-impl HubCertificate {
-    /// Fails if a handshake with this chain would fail now.
-    pub fn check_validity(&self) -> Result<(), rustls::Error> {
-        let now = UnixTime::now();
-        if self.verified_at_s.load(Relaxed) != now.as_secs() {
-            let (certificate, intermediates) =
-                (self.chain.split_first()).ok_or(rustls::Error::NoCertificatesPresented)?;
-            (self.verifier).verify_client_cert(certificate, intermediates, now)?;
-            self.verified_at_s.store(now.as_secs(), Relaxed);
+    /// Fails if a handshake with `certificate` would fail now.
+    pub fn check_certificate(&self, certificate: &HubCertificate) -> Result<(), rustls::Error> {
+        let (now, chain) = (UnixTime::now(), &certificate.chain);
+        if certificate.verified_at_s.load(Relaxed) != now.as_secs() {
+            (self.verifier).verify_client_cert(&chain[0], &chain[1..], now)?;
+            certificate.verified_at_s.store(now.as_secs(), Relaxed);
         }
         Ok(())
     }
+}
+
+/// The certificate chain of an open connection, which may outlive it and its authority.
+pub struct HubCertificate {
+    /// Never empty.
+    chain: Vec<CertificateDer<'static>>,
+    pub fingerprint: Digest,
+    /// The validity of a certificate is stated in whole seconds, so one check in each suffices.
+    verified_at_s: AtomicU64,
 }
 
 pub fn create_acceptor(config: &GatewayConfig) -> Result<HubAcceptor> {
@@ -85,9 +86,6 @@ pub fn create_acceptor(config: &GatewayConfig) -> Result<HubAcceptor> {
         .and_then(|chain| Ok((Validity::from_certificates(&chain)?, chain)))
         .with_context(|| describe_file("certificate_file", &config.certificate_file))?;
     expiries.push(("server_certificate", server_validity.ends_at_s));
-    if let Some(violation) = server_validity.find_violation() {
-        tracing::warn!("{violation}, so the gateway is not ready");
-    }
     let create_config = || -> Result<ServerConfig> {
         let key = PrivateKeyDer::from_pem_slice(read_private_file(&config.key_file)?.as_bytes())?;
         Ok(ServerConfig::builder_with_provider(create_provider())

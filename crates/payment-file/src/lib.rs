@@ -116,6 +116,13 @@ pub enum Request {
 }
 
 impl Request {
+    pub fn get_message_type(&self) -> MessageType {
+        match self {
+            Self::Transfers(_) => MessageType::CreditTransfer,
+            Self::References(message) => message.message_type,
+        }
+    }
+
     pub fn parse(bytes: Vec<u8>, options: &ReadOptions) -> Result<Self> {
         let mut content =
             envelope::read_messages(&decode_text(bytes, options.encoding)?, options, true)?;

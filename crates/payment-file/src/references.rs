@@ -390,9 +390,7 @@ impl<'a> Scope<'a> {
             true => Vec::new(),
             false => read_agent(self.transaction, "OrgnlTxRef/DbtrAgt")?,
         };
-        if debtor.is_empty() && instructing.is_empty() {
-            instructing = read_agent(self.transaction, "RtrChain/CdtrAgt")?;
-        }
+        instructing.extend(read_agent(self.transaction, "RtrChain/CdtrAgt")?);
         Ok(Agents {
             debtor,
             creditor: read_agent(self.transaction, "OrgnlTxRef/CdtrAgt")?,

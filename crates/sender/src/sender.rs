@@ -82,6 +82,18 @@ impl From<TransactionError> for SendError {
 }
 
 impl SendError {
+    /// Returns whether the validators may have refused or ignored a transaction because its key is not its payer's.
+    pub fn may_have_wrong_key(&self) -> bool {
+        match self {
+            Self::Unconfirmed(error) | Self::Uncancelled(error) | Self::Unrenewed(error) => {
+                error.may_have_wrong_key()
+            }
+            Self::WrongKey { .. }
+            | Self::Submit(SubmitError::NoEffect { .. } | SubmitError::QuotaExceeded(_)) => true,
+            _ => false,
+        }
+    }
+
     /// Returns whether a validator may have received a transaction of the failed call.
     pub fn may_be_sent(&self) -> bool {
         !matches!(

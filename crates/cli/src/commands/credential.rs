@@ -47,6 +47,9 @@ pub struct IssueArguments {
     /// The file to create, with mode 600 [default: NAME.pem]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// The file of the member's next administrative key; the credential then survives the rotation to that key
+    #[arg(long, value_name = "KEY")]
+    also_sign_with: Option<PathBuf>,
     /// The member bank [default: the first one whose key is in the key directory]
     #[arg(long, value_name = "NAME")]
     member: Option<AccountId>,
@@ -103,7 +106,10 @@ async fn load_admin_key(session: &Session, member: AccountId) -> Result<SigningK
 async fn issue_credential(arguments: IssueArguments) -> Result<()> {
     let session = Session::open_config(&arguments.connection)?;
     let member = session.select_member(arguments.member)?;
-    let admin_key = load_admin_key(&session, member).await?;
+    let mut admin_keys = vec![load_admin_key(&session, member).await?];
+    if let Some(path) = &arguments.also_sign_with {
+        admin_keys.push(SigningKey::read_file(path)?);
+    }
     let mut scopes = arguments.scope;
     scopes.sort_unstable();
     scopes.dedup();
@@ -131,7 +137,7 @@ async fn issue_credential(arguments: IssueArguments) -> Result<()> {
             session.keys.get_keyring_path(member).display()
         ));
     }
-    let text = Credential::try_issue_pem(grant.clone(), &[admin_key])? + &keys;
+    let text = Credential::try_issue_pem(grant.clone(), &admin_keys)? + &keys;
     let (certificate, _) = text
         .split_once(PRIVATE_KEY_MARKER)
         .expect("the key follows the certificate");

@@ -1,20 +1,24 @@
 //! `vatrena gateway`: serves a bank's payment hub.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use vatrena_gateway::{Bank, GatewayConfig, run_gateway};
+use vatrena_gateway::{Bank, BankSource, GatewayConfig, read_fingerprint, run_gateway};
 use vatrena_keys::KeyDirectory;
 use vatrena_node::host;
 use vatrena_node::operator::logging::{LogFormat, install_logger};
 use vatrena_node::signals::StopSignals;
 use vatrena_storage::read_bounded_text;
 
-use crate::output::Exit;
+use crate::client_config::ClientConfig;
+use crate::output::{Exit, print_line};
 use crate::session::{ConnectionArguments, Session};
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The gateway's configuration
     #[arg(long, value_name = "FILE", default_value = "gateway.toml")]
     config: PathBuf,
@@ -23,7 +27,22 @@ pub struct Arguments {
     log_format: String,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print the public_key_sha256 under which hubs_file lists a hub
+    Fingerprint {
+        /// The hub's certificate, in PEM
+        certificate: PathBuf,
+    },
+}
+
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
+    if let Some(Command::Fingerprint { certificate: path }) = arguments.command {
+        print_line(
+            read_fingerprint(&path).with_context(|| format!("cannot use {}", path.display()))?,
+        )?;
+        return Ok(Exit::Success);
+    }
     let path = &arguments.config;
     let read_config = || GatewayConfig::parse(&read_bounded_text(path)?, &path.with_file_name(""));
     let mut config = read_config().with_context(|| format!("cannot use {}", path.display()))?;
@@ -44,21 +63,40 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
 
 async fn serve_hub(config: GatewayConfig) -> Result<()> {
     let mut signals = StopSignals::install_handlers()?;
+    let path = config.client_config.clone();
+    let client_config = ClientConfig::read_file(&path)?;
+    let mut paths = vec![path.clone()];
+    paths.extend(client_config.credential);
+    let bank = load_bank(&path)?;
+    if let Some(grant) = bank.client.get_group().get_grant() {
+        paths.push(KeyDirectory(client_config.key_directory).get_keyring_path(grant.member));
+    }
+    drop(bank);
+    let source = BankSource {
+        load_bank: Box::new(move || load_bank(&path)),
+        paths,
+    };
+    run_gateway(config, source, async || signals.wait_for_signal().await).await
+}
+
+fn load_bank(client_config: &Path) -> Result<Bank> {
     let session = Session::open_config(&ConnectionArguments {
-        config: config.client_config.clone(),
+        config: client_config.to_owned(),
         timeout: None,
     })?;
     session.check_can_submit()?;
-    let keys = KeyDirectory(session.keys.0.clone());
-    let bank = Bank {
+    Ok(Bank {
         client: session.get_reader().clone(),
-        load_key: Box::new(move |account, expected| keys.load_key(account, expected)),
         id_fields: session
             .id_fields
             .as_ref()
             .map(|names| names.iter().map(|&name| name.into()).collect()),
         time_zone: session.time_zone.clone(),
         is_time_zone_configured: session.is_time_zone_configured,
-    };
-    run_gateway(config, bank, async || signals.wait_for_signal().await).await
+        // The session also stores the changes of the network for the next start, so it lives as long as the bank.
+        load_key: Box::new(move |account, expected| {
+            let session = &session;
+            session.keys.load_key(account, expected)
+        }),
+    })
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vatrena_gateway::HubList;
 use vatrena_gateway::hub_client::{
     ExamplePayment, GatewayEndpoint, HubClient, IncomingMessage, find_element_text,
 };
@@ -33,6 +34,12 @@ pub fn read_endpoint(devnet: &Devnet, index: usize) -> GatewayEndpoint {
     serde_json::from_str::<Vec<_>>(&devnet.read_file("gateways.json"))
         .unwrap()
         .remove(index)
+}
+
+/// Returns the table of a `hubs_file` that gives the certificate at `path` all permissions.
+pub fn format_hub_table(devnet: &Devnet, name: &str, path: &str) -> String {
+    let output = devnet.run_command(&format!("gateway fingerprint {path}"));
+    HubList::format_table(name, output.assert_exit(0).stdout.trim().parse().unwrap())
 }
 
 /// Returns the status of the first transaction of a valid pacs.002, with its reason, such as `RJCT AM04`.
@@ -151,6 +158,18 @@ impl Hub {
 
     pub async fn post_message(&self, xml: &str) -> String {
         parse_status(&self.client.post_message(xml.to_owned()).await.unwrap())
+    }
+
+    /// Repeats a GET of `path` until it has the `expected` status.
+    pub async fn wait_for_status(&self, path: &str, expected: u16) -> (u16, String) {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let response = self.client.send_request(path, None).await.unwrap();
+            if response.0 == expected {
+                return response;
+            }
+            tokio::time::sleep(RESEND_DELAY).await;
+        }
+        panic!("{path} has not answered {expected}");
     }
 
     /// Returns the next page, each message of which is valid.

@@ -48,6 +48,10 @@ impl Setup {
         let certificate = parameters.signed_by(&key, &self.authority).unwrap();
         (self.devnet).write_file(&format!("gateway-0/{name}.pem"), certificate.pem());
         (self.devnet).write_file(&format!("gateway-0/{name}.key"), key.serialize_pem());
+        if name == "hub" {
+            let table = format_hub_table(&self.devnet, "hub", "gateway-0/hub.pem");
+            self.devnet.write_file("gateway-0/hubs.toml", table);
+        }
     }
 
     fn append_revocation_list(&self, serial_number: u64) {
@@ -173,4 +177,36 @@ async fn a_revoked_certificate_is_refused_and_logged_once() {
     let mut gateway = setup.spawn_gateway();
     assert!(!gateway.wait_for_exit().success());
     assert!(gateway.read_output().contains("two revocation lists"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_revocation_list_ends_an_open_connection_and_an_invalid_file_changes_nothing() {
+    let setup = Setup::new();
+    setup.issue_certificate("hub", |parameters| {
+        parameters.serial_number = Some(7.into())
+    });
+    let _gateway = setup.spawn_gateway();
+    let hub = Hub::open_connection(&setup.devnet, 0).await;
+    for (name, kind) in [
+        ("ca.pem", "certificates"),
+        ("server.key", "certificates"),
+        ("hubs.toml", "hubs"),
+        ("gateway.credential", "credential"),
+    ] {
+        let path = format!("gateway-0/{name}");
+        let content = setup.devnet.read_file(&path);
+        for (text, value) in [("invalid", 1), (&content, 0)] {
+            setup.devnet.write_file(&path, text);
+            setup.wait_for_response(
+                "/metrics",
+                &format!("reload_failed{{kind=\"{kind}\"}} {value}"),
+            );
+            let payment = format_payment(&format!("{name}-{value}"), "1.00", false);
+            assert_eq!(hub.post_message(&payment).await, "ACSC");
+        }
+    }
+    setup.append_revocation_list(7);
+    let (_, text) = hub.wait_for_status("/v1/messages?cursor=latest", 403).await;
+    assert!(text.contains("connect again"), "{text}");
+    assert!(!setup.is_hub_accepted().await);
 }

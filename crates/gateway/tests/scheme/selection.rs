@@ -128,6 +128,37 @@ fn a_return_names_its_bank_if_both_owners_of_a_bic_have_used_its_id() {
     }
 }
 
+#[test]
+fn the_creditor_agent_of_a_return_chain_must_not_be_another_bank() {
+    let payment = Fields::create_payment("T1");
+    let mut banks = settle_payment(&payment);
+    let other_payment = Fields {
+        debtor_agent: BICS[2].into(),
+        ..payment.clone()
+    };
+    assert_eq!(
+        banks.post_message(2, &other_payment.format_transfer()),
+        "ACSC"
+    );
+    let quoting = payment.format_return("R1", BICS[0]);
+    let quotation = quoting.find("<OrgnlTxRef>").unwrap()..quoting.find("</TxInf>").unwrap();
+    let mut bare = quoting.clone();
+    bare.replace_range(quotation, "");
+    for (xml, bank, expected) in [
+        (&bare, 2, "PDNG NARR"),
+        (&quoting, 2, "RJCT NARR"),
+        (&bare, 0, "ACSC"),
+        (&quoting, 0, "ACSC"),
+    ] {
+        let chain = format!(
+            "<RtrChain><Dbtr><Pty/></Dbtr><CdtrAgt><FinInstnId><BICFI>{}</BICFI></FinInstnId></CdtrAgt><Cdtr><Pty/></Cdtr></RtrChain><RtrRsnInf>",
+            BICS[bank]
+        );
+        let xml = xml.replace("<RtrRsnInf>", &chain);
+        assert_eq!(banks.clone().post_message(1, &xml), expected, "{xml}");
+    }
+}
+
 /// Returns a payment from [`MOVED_BIC`] to the bank at `creditor_index`.
 fn create_moved_payment(creditor_index: usize) -> Fields {
     Fields {

@@ -163,7 +163,7 @@ fn describe_missing_sender(inquiry: &Inquiry, side: Side) -> MissingField {
     ) {
         (Some(name), _) => format!("{path} names {name}, which is not a member of the network"),
         (None, Some(id)) => format!(
-            "{id} names no single sender, since it is no member's id or may have moved between members; quote {path}, and {remedy}"
+            "{id} names no single sender, since it is no member's id, may have moved between members, or contradicts another agent; quote {path}, and {remedy}"
         ),
         (None, None) => format!("the sender of the payment is missing; quote it as {path}"),
     }
