@@ -52,6 +52,15 @@ The simulator's model of `main`, with 64 validators for 8 s of virtual time and 
 | 31; 40% | 396/504 | 276/381 | 273/345 |
 | 31; 80% | 589/745 | 488/668 | 455/608 |
 
+`workloads/local-large-delta.toml` has Δ = 400 ms, and kills 7 of 16 validators. These runs alternated on a machine with 32 cores and a load average of 160 to 580, so single tails are noise. The new version was a test build.
+
+| Commit p50/p99 in ms, without the first 5 s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0.7.0 | 540/583 | 545/601 | 542/1,474 |
+| Voter sets | 129/168 | 136/584 | 125/160 |
+
+With the first 5 s, the p99 was 781 to 1,251 ms, and 814 to 1,451 with 0.7.0. The kill itself costs 2Δ in either, for a failed wide round or for the view change.
+
 On 64 hosts, one run of each: healthy, 157/214 with 0.7.0 and 158/215 with voter sets. With 31 killed and one very slow survivor, the median time from a block's timestamp to its receipt fell
 from 223 to 164 ms, but the commit latency did not improve (see below), because every batch still waits for that survivor's attestation.
 
