@@ -25,6 +25,8 @@ A transaction that was signed just before the rotation of its account key gets `
 `no_request_fails_while_each_key_and_certificate_is_replaced` follows the manual under instant payments in both directions. With 1,000 a second, none of 64,774 requests failed.
 Certificates and hubs took effect within 0.9 s, and a credential within 2 s, of which the answers took 1 s. That was a debug build on a busy machine.
 
+An independent test found that a blocked audit log kept the process from exiting, that a credential under a new file name was not watched, and that a hub without permissions saw the funds in `/metrics`.
+
 The model test has key rotations and restarts, but no TLS and no files. Permissions and reloading are therefore tested only with real processes.
 
 ## What stays open

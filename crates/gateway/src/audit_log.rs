@@ -1,6 +1,8 @@
 //! One JSON line on standard output for each POST. The ledger shows what was sent, but not which hub has sent it.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -105,6 +107,11 @@ impl Drop for PendingLine<'_> {
     }
 }
 
+/// A blocked write to [`io::Stdout`] would hold its lock, which the exit of the process needs.
+pub fn open_standard_output() -> io::Result<File> {
+    Ok(io::stdout().as_fd().try_clone_to_owned()?.into())
+}
+
 impl AuditLog {
     /// Fails while standard output is blocked or failing. The request must then send nothing.
     pub fn begin_line(&self) -> Result<PendingLine<'_>, HttpError> {
@@ -124,7 +131,7 @@ impl AuditLog {
         }
     }
 
-    pub async fn write_lines<W: Write + 'static>(&self, open_output: fn() -> W) {
+    pub async fn write_lines<W: Write + 'static>(&self, open_output: fn() -> io::Result<W>) {
         let mut changes = self.0.subscribe();
         loop {
             // The sender is a field of `self`, so the wait cannot fail.
@@ -133,7 +140,7 @@ impl AuditLog {
             (self.0).send_modify(|backlog| lines = Arc::new(std::mem::take(&mut backlog.lines)));
             let write_chunk = || {
                 let lines = lines.clone();
-                spawn_blocking(move || open_output().write_all(&lines))
+                spawn_blocking(move || open_output()?.write_all(&lines))
             };
             while let Ok(Err(error)) = write_chunk().await {
                 tracing::error!("cannot write the audit log to standard output: {error}");
@@ -166,7 +173,7 @@ mod tests {
         assert_eq!(line_count, MAX_UNWRITTEN_BYTES >> 20);
         let mut changes = log.0.subscribe();
         tokio::select! {
-            () = log.write_lines(std::io::sink) => unreachable!("it never returns"),
+            () = log.write_lines(|| Ok(io::sink())) => unreachable!("it never returns"),
             _ = changes.wait_for(|backlog| backlog.unwritten_bytes == 0) => {}
         }
         assert!(log.begin_line().is_ok());

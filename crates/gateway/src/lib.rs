@@ -56,10 +56,13 @@ pub struct Bank {
     pub is_time_zone_configured: bool,
 }
 
-/// Loads the [`Bank`] at the start, and again whenever the content of one of `paths` has changed.
+/// Returns the files to watch, of which one may name the others.
+pub type PathLister = Arc<dyn Fn() -> Vec<PathBuf> + Send + Sync>;
+
+/// Loads the [`Bank`] at the start, and again whenever the content of a file of `list_paths` has changed.
 pub struct BankSource {
     pub load_bank: Box<dyn Fn() -> Result<Bank> + Send + Sync>,
-    pub paths: Vec<PathBuf>,
+    pub list_paths: PathLister,
 }
 
 /// Returns the value of `public_key_sha256` for the first certificate in the PEM file at `path`.

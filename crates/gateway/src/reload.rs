@@ -10,6 +10,7 @@ use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use vatrena_types::Digest;
 
+use crate::PathLister;
 use crate::hubs::compute_sha256;
 use crate::metrics::Metrics;
 
@@ -22,18 +23,18 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 pub struct FileGroup {
     /// The label in the metrics.
     kind: &'static str,
-    paths: Vec<PathBuf>,
+    list_paths: PathLister,
     /// Of the last attempt, with `None` for a file that was unreadable.
     digests: Vec<Option<Digest>>,
 }
 
 impl FileGroup {
     /// Call it before the files are first loaded, so that no change is missed.
-    pub fn new(kind: &'static str, paths: Vec<PathBuf>) -> Self {
-        let digests = hash_files(&paths);
+    pub fn new(kind: &'static str, list_paths: PathLister) -> Self {
+        let digests = hash_files(&list_paths());
         Self {
             kind,
-            paths,
+            list_paths,
             digests,
         }
     }
@@ -43,7 +44,7 @@ impl FileGroup {
         let mut previous = None;
         loop {
             sleep(POLL_INTERVAL).await;
-            let digests = block_in_place(|| hash_files(&self.paths));
+            let digests = block_in_place(|| hash_files(&(self.list_paths)()));
             if digests != self.digests && previous.as_ref() == Some(&digests) {
                 self.digests = digests;
                 return;

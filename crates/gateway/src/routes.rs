@@ -71,7 +71,11 @@ impl Service {
         self.check_certificate(certificate)?;
         // The certificate of a load balancer needs no entry in the list.
         if audience == Audience::Hub && !matches!(path, "/ready" | "/health") {
-            self.authorize_hub(certificate)?;
+            let hub = self.authorize_hub(certificate)?;
+            // The metrics show the bank's funds.
+            if path == "/metrics" {
+                hub.check_reading(Stream::ALL.into_iter().collect())?;
+            }
         }
         let has_messages = audience == Audience::Hub && path == MESSAGES_PATH;
         match (request.method(), path) {

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use vatrena_payments::Stream;
 
 use crate::admission::Admission;
-use crate::audit_log::AuditLog;
+use crate::audit_log::{AuditLog, open_standard_output};
 use crate::error::HttpError;
 use crate::handshake_failures::HandshakeFailureLog;
 use crate::hubs::{Hub, HubList};
@@ -92,9 +92,10 @@ pub async fn run_gateway(
         &config.key_file,
         &config.client_ca_file,
     ];
-    let tls_files = FileGroup::new("certificates", tls_paths.map(Clone::clone).into());
-    let hub_files = FileGroup::new("hubs", Vec::from_iter(config.hubs_file.clone()));
-    let bank_files = FileGroup::new("credential", source.paths.clone());
+    let (tls_paths, hubs_path) = (tls_paths.map(Clone::clone), config.hubs_file.clone());
+    let tls_files = FileGroup::new("certificates", Arc::new(move || tls_paths.to_vec()));
+    let hub_files = FileGroup::new("hubs", Arc::new(move || Vec::from_iter(hubs_path.clone())));
+    let bank_files = FileGroup::new("credential", source.list_paths.clone());
     let resources = Arc::new(Resources {
         admission: Admission::new(&config),
         metrics: Metrics::new(),
@@ -120,7 +121,7 @@ pub async fn run_gateway(
     service.record_expiries();
     let mut tasks = JoinSet::new();
     let [logging, listing, accepting, reconnecting] = [(); 4].map(|()| service.clone());
-    tasks.spawn(async move { logging.audit_log.write_lines(std::io::stdout).await });
+    tasks.spawn(async move { logging.audit_log.write_lines(open_standard_output).await });
     tasks.spawn(async move {
         let load_files = || async { listing.reload_hubs() };
         hub_files

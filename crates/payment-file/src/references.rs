@@ -390,7 +390,8 @@ impl<'a> Scope<'a> {
             true => Vec::new(),
             false => read_agent(self.transaction, "OrgnlTxRef/DbtrAgt")?,
         };
-        instructing.extend(read_agent(self.transaction, "RtrChain/CdtrAgt")?);
+        // An agent of the chain needs no routing id.
+        instructing.extend(read_agent(self.transaction, "RtrChain/CdtrAgt").unwrap_or_default());
         Ok(Agents {
             debtor,
             creditor: read_agent(self.transaction, "OrgnlTxRef/CdtrAgt")?,

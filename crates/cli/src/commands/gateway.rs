@@ -1,6 +1,7 @@
 //! `vatrena gateway`: serves a bank's payment hub.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use vatrena_gateway::{Bank, BankSource, GatewayConfig, read_fingerprint, run_gateway};
@@ -9,6 +10,7 @@ use vatrena_node::host;
 use vatrena_node::operator::logging::{LogFormat, install_logger};
 use vatrena_node::signals::StopSignals;
 use vatrena_storage::read_bounded_text;
+use vatrena_types::AccountId;
 
 use crate::client_config::ClientConfig;
 use crate::output::{Exit, print_line};
@@ -64,19 +66,23 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
 async fn serve_hub(config: GatewayConfig) -> Result<()> {
     let mut signals = StopSignals::install_handlers()?;
     let path = config.client_config.clone();
-    let client_config = ClientConfig::read_file(&path)?;
-    let mut paths = vec![path.clone()];
-    paths.extend(client_config.credential);
-    let bank = load_bank(&path)?;
-    if let Some(grant) = bank.client.get_group().get_grant() {
-        paths.push(KeyDirectory(client_config.key_directory).get_keyring_path(grant.member));
-    }
-    drop(bank);
+    let member = (load_bank(&path)?.client.get_group().get_grant()).map(|grant| grant.member);
+    let watched_path = path.clone();
     let source = BankSource {
         load_bank: Box::new(move || load_bank(&path)),
-        paths,
+        list_paths: Arc::new(move || list_bank_files(&watched_path, member)),
     };
     run_gateway(config, source, async || signals.wait_for_signal().await).await
+}
+
+fn list_bank_files(client_config: &Path, member: Option<AccountId>) -> Vec<PathBuf> {
+    let mut paths = vec![client_config.to_owned()];
+    if let Ok(config) = ClientConfig::read_file(client_config) {
+        let keys = KeyDirectory(config.key_directory);
+        paths.extend(config.credential);
+        paths.extend(member.map(|member| keys.get_keyring_path(member)));
+    }
+    paths
 }
 
 fn load_bank(client_config: &Path) -> Result<Bank> {

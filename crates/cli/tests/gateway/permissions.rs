@@ -34,6 +34,7 @@ async fn a_hub_sends_and_reads_only_what_its_entry_lists() {
     );
     let (_, text) = hub.wait_for_status("/v1/messages", 403).await;
     assert!(text.contains("may not read the stream instant"), "{text}");
+    hub.wait_for_status("/metrics", 403).await;
     assert_eq!(hub.read_all("stream=ordinary").await.len(), 1);
     assert_eq!(hub.post_message(&format_status_request("T1")).await, "ACSC");
     let (client, xml) = (hub.client.clone(), format_return("R1", "T1", "1.00"));
@@ -58,7 +59,7 @@ async fn a_hub_sends_and_reads_only_what_its_entry_lists() {
     let path = format!("/v1/messages?cursor={cursor}&stream=ordinary&wait_s=60");
     let remove_hub = async {
         devnet.write_file(HUBS_PATH, "");
-        hub.wait_for_status("/metrics", 403).await;
+        hub.wait_for_status("/openapi.json", 403).await;
         assert_eq!(
             debtor
                 .post_message(&format_payment("T2", "5.00", false))

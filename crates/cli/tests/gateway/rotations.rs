@@ -317,3 +317,26 @@ async fn a_gateway_without_the_decryption_key_neither_delivers_nor_rejects() {
     assert_eq!(creditor.post_message(&answer).await, "ACSC");
     assert_eq!(parse_status(&report.await.unwrap().unwrap()), "ACSC");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_credential_under_a_new_file_name_is_watched() {
+    let setup = Setup::new();
+    Hub::open_connection(&setup.devnet, 1).await;
+    let (root, config_path) = (setup.devnet.get_directory(), "gateway-1/client.toml");
+    let issue_credential = |name: &str| {
+        setup.run_command(&format!(
+            "credential issue {name} --member member-1 --scope submit,read-own"
+        ));
+        fs::rename(
+            root.join(format!("{name}.pem")),
+            root.join("gateway-1/next.pem"),
+        )
+        .unwrap();
+    };
+    issue_credential("second");
+    let config = (setup.devnet.read_file(config_path)).replace("gateway.credential", "next.pem");
+    setup.reload_files("credential", || {
+        setup.devnet.write_file(config_path, config)
+    });
+    setup.reload_files("credential", || issue_credential("third"));
+}

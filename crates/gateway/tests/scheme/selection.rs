@@ -144,15 +144,16 @@ fn the_creditor_agent_of_a_return_chain_must_not_be_another_bank() {
     let quotation = quoting.find("<OrgnlTxRef>").unwrap()..quoting.find("</TxInf>").unwrap();
     let mut bare = quoting.clone();
     bare.replace_range(quotation, "");
-    for (xml, bank, expected) in [
-        (&bare, 2, "PDNG NARR"),
-        (&quoting, 2, "RJCT NARR"),
-        (&bare, 0, "ACSC"),
-        (&quoting, 0, "ACSC"),
+    let [own, other] = [0, 2].map(|bank| format!("<BICFI>{}</BICFI>", BICS[bank]));
+    for (xml, agent, expected) in [
+        (&bare, other.as_str(), "PDNG NARR"),
+        (&quoting, &other, "RJCT NARR"),
+        (&bare, &own, "ACSC"),
+        (&quoting, &own, "ACSC"),
+        (&bare, "<Nm>Bank A</Nm>", "ACSC"),
     ] {
         let chain = format!(
-            "<RtrChain><Dbtr><Pty/></Dbtr><CdtrAgt><FinInstnId><BICFI>{}</BICFI></FinInstnId></CdtrAgt><Cdtr><Pty/></Cdtr></RtrChain><RtrRsnInf>",
-            BICS[bank]
+            "<RtrChain><Dbtr><Pty/></Dbtr><CdtrAgt><FinInstnId>{agent}</FinInstnId></CdtrAgt><Cdtr><Pty/></Cdtr></RtrChain><RtrRsnInf>"
         );
         let xml = xml.replace("<RtrRsnInf>", &chain);
         assert_eq!(banks.clone().post_message(1, &xml), expected, "{xml}");
