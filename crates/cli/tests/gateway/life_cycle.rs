@@ -210,3 +210,21 @@ async fn a_new_revocation_list_ends_an_open_connection_and_an_invalid_file_chang
     assert!(text.contains("connect again"), "{text}");
     assert!(!setup.is_hub_accepted().await);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_exits_while_its_audit_log_is_blocked() {
+    // Their lines exceed the 64 KiB of a pipe.
+    const REQUEST_COUNT: usize = 500;
+    let setup = Setup::new();
+    let directory = setup.devnet.get_directory();
+    let script = format!("mkfifo audit && exec \"$0\" gateway --config {CONFIG_NAME} 1<>audit");
+    let mut command = std::process::Command::new("sh");
+    (command.current_dir(directory)).args(["-c", &script, env!("CARGO_BIN_EXE_vatrena")]);
+    let mut gateway = Process::spawn_prepared(directory, command);
+    let client = Hub::open_connection(&setup.devnet, 0).await.client;
+    for _ in 0..REQUEST_COUNT {
+        let response = client.send_request("/v1/messages", Some("<".into())).await;
+        assert_eq!(response.unwrap().0, 400);
+    }
+    assert!(gateway.stop_with(Signal::TERM).success());
+}
