@@ -380,6 +380,7 @@ pub(crate) fn start_subsystems(
             membership: membership.clone(),
             log: log.clone(),
             segment_bytes: config.segment_mib << 20,
+            link_bytes_per_s: config.get_link_bytes_per_second(),
             bulk: to_bulk,
             status: status.clone(),
         },

@@ -65,6 +65,7 @@ pub(crate) struct TransferContext {
     pub log: Arc<FinalizedLog>,
     /// The size at which a segment of results is sealed.
     pub segment_bytes: u32,
+    pub link_bytes_per_s: f64,
     pub bulk: QueueSender<BulkInput>,
     pub status: Arc<Status>,
 }
@@ -201,7 +202,14 @@ impl TransferThread {
             peers,
             ..
         } = &*updates.take_value();
-        let mut download = Download::new(committee.clone(), role, peers, rand::random());
+        let link_bytes_per_s = context.link_bytes_per_s;
+        let mut download = Download::new(
+            committee.clone(),
+            role,
+            peers,
+            link_bytes_per_s,
+            rand::random(),
+        );
         let mut height = Height(0);
         let report_progress = |height, (verified_account_count, account_count)| {
             *context.status.transfer.lock() = Some(TransferReport {

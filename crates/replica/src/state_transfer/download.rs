@@ -25,9 +25,13 @@ use crate::{
 const OFFER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait for a majority's offers, and for the next chunk.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time after which an attempt ends despite its progress, which a source may keep arbitrarily slow.
-/// It doubles with each failure of the snapshot's sources.
-const FIRST_ATTEMPT_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(4);
+/// An attempt ends once it is this far behind the minimum rate, since a source may keep it arbitrarily slow.
+/// Each failure of the snapshot's sources doubles this time, and halves that rate.
+const MAX_LAG: Duration = STALL_TIMEOUT.saturating_mul(4);
+/// The minimum rate is this share of the link, which also carries new batches.
+const MIN_RATE_SHARE: f64 = 1.0 / 8.0;
+/// A faster link raises the minimum rate no further, since one source was measured to serve about this rate.
+const SOURCE_BYTES_PER_S: f64 = 30e6;
 /// After this many failures of every source of a snapshot, a source without one is believed.
 const MAX_FAILURE_COUNT: u32 = 3;
 
@@ -64,13 +68,15 @@ struct Attempt {
     missing: BTreeSet<AccountIndex>,
     /// For the next chunk.
     deadline: Duration,
-    /// For the last chunk.
+    /// For the last chunk. Each newly verified byte postpones it by the inverse of `min_bytes_per_s`.
     final_deadline: Duration,
+    min_bytes_per_s: f64,
 }
 
 pub struct Download {
     committee: Arc<Committee>,
     is_validator: bool,
+    link_bytes_per_s: f64,
     /// The sources of which most are correct: a follower's upstreams, or the other validators. The nodes that the
     /// last change has retired only supply data.
     trusted_sources: BTreeSet<PeerIndex>,
@@ -88,7 +94,13 @@ pub struct Download {
 }
 
 impl Download {
-    pub fn new(committee: Arc<Committee>, role: &Role, peers: &[Peer], seed: u64) -> Self {
+    pub fn new(
+        committee: Arc<Committee>,
+        role: &Role,
+        peers: &[Peer],
+        link_bytes_per_s: f64,
+        seed: u64,
+    ) -> Self {
         let is_trusted = |&peer: &PeerIndex| {
             let member = peer.to_validator(committee.get_size());
             let is_voter = member.is_some_and(|member| committee.get_key(member).is_some());
@@ -96,6 +108,7 @@ impl Download {
         };
         Self {
             is_validator: role.is_validator(),
+            link_bytes_per_s,
             trusted_sources: PeerIndex::iter_below(peers.len())
                 .filter(is_trusted)
                 .collect(),
@@ -117,6 +130,7 @@ impl Download {
             membership.committee.clone(),
             &membership.role,
             &membership.peers,
+            self.link_bytes_per_s,
             0,
         );
         self.requests = std::mem::replace(self, next).requests;
@@ -344,13 +358,15 @@ impl Download {
             // The path of the first account proves the number of accounts.
             _ => (BTreeMap::new(), BTreeSet::from([0])),
         };
+        let backoff_factor = 2u32.saturating_pow(count_failures(height));
+        let expected_bytes_per_s = self.link_bytes_per_s.min(SOURCE_BYTES_PER_S);
         self.attempt = Some(Attempt {
             offer,
             chunks,
             missing,
             deadline: now + STALL_TIMEOUT,
-            final_deadline: now
-                + FIRST_ATTEMPT_TIMEOUT * 2u32.saturating_pow(count_failures(height)),
+            final_deadline: now + MAX_LAG * backoff_factor,
+            min_bytes_per_s: MIN_RATE_SHARE * expected_bytes_per_s / f64::from(backoff_factor),
         });
     }
 
@@ -409,9 +425,12 @@ impl Attempt {
             (self.missing).extend((0..account_count).step_by(MAX_CHUNK_ACCOUNTS as usize));
         }
         // Subtrees are nested or disjoint.
-        self.chunks
-            .extract_if(start..end, |_, _| true)
-            .for_each(drop);
+        let replaced_chunks = self.chunks.extract_if(start..end, |_, _| true);
+        let replaced_bytes: usize = replaced_chunks
+            .map(|(_, (_, chunk))| chunk.accounts.len())
+            .sum();
+        let new_bytes = chunk.accounts.len().saturating_sub(replaced_bytes);
+        self.final_deadline += Duration::from_secs_f64(new_bytes as f64 / self.min_bytes_per_s);
         self.missing.extract_if(start..end, |_| true).for_each(drop);
         self.chunks.insert(start, (end, chunk));
         if end < account_count && self.find_chunk_end(end).is_none() {

@@ -26,6 +26,7 @@ use crate::{
 };
 
 const ACCOUNT_COUNT: u32 = 5 * MAX_CHUNK_ACCOUNTS + 7;
+const LINK_BYTES_PER_S: f64 = 125e6;
 const STEP: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -51,6 +52,9 @@ enum Behavior {
     ServingLater,
     /// Replaces its snapshot with the later one during the wait for a majority.
     Replacing,
+    /// Answers with four accounts, which is about 30 kB/s. After `STALL_TIMEOUT` it offers only the later
+    /// snapshot, and still serves both.
+    SlowAndReplacing,
     /// Is silent for three times `STALL_TIMEOUT`, like a source that downloads a snapshot itself.
     Late,
     /// Is honest, and connects only after that time.
@@ -63,6 +67,7 @@ struct State {
     committee: Arc<Committee>,
     /// A validator has index 0, and the behavior at that index is ignored.
     role: NodeRole,
+    link_bytes_per_s: f64,
     accounts: Vec<AccountState>,
     tree: StateTree,
     /// At heights 1 and 2. Honest sources have the first.
@@ -120,6 +125,7 @@ impl State {
         Self {
             committee: network.committee.clone(),
             role: NodeRole::Follower,
+            link_bytes_per_s: LINK_BYTES_PER_S,
             network,
             accounts,
             tree,
@@ -183,6 +189,7 @@ impl State {
             Behavior::Trickling | Behavior::TricklingLater => {
                 self.create_chunk(index..index + 1, false)
             }
+            Behavior::SlowAndReplacing => self.create_chunk(index..index + 4, false),
             Behavior::Misplacing => {
                 self.create_chunk(other_start..other_start + MAX_CHUNK_ACCOUNTS, false)
             }
@@ -211,7 +218,13 @@ impl State {
     ) -> Option<(DownloadAction, Duration)> {
         let mut peers = list_sources(behaviors.len());
         peers[0].is_source = !self.role.is_validator();
-        let mut download = Download::new(self.committee.clone(), &self.role, &peers, seed);
+        let mut download = Download::new(
+            self.committee.clone(),
+            &self.role,
+            &peers,
+            self.link_bytes_per_s,
+            seed,
+        );
         let mut events = VecDeque::new();
         for now in (0..10_000).map(|step| step * STEP) {
             let connects_now = |peer: &PeerIndex| {
@@ -231,6 +244,12 @@ impl State {
                             let behavior = match behaviors[peer.0] {
                                 Behavior::Replacing if now < STALL_TIMEOUT / 2 => Behavior::Honest,
                                 Behavior::Replacing => Behavior::ServingLater,
+                                Behavior::SlowAndReplacing
+                                    if now >= STALL_TIMEOUT
+                                        && matches!(request, Request::Offers) =>
+                                {
+                                    Behavior::OfferingLater
+                                }
                                 Behavior::Late if now < 3 * STALL_TIMEOUT => Behavior::Silent,
                                 Behavior::Late | Behavior::Unreachable => Behavior::Honest,
                                 behavior => behavior,
@@ -406,6 +425,27 @@ fn a_follower_leaves_an_upstream_that_trickles_its_snapshot() {
     State::new().assert_completes(&sources, 0, 5 * STALL_TIMEOUT);
 }
 
+/// The source needs two rounds of one step per four accounts of a chunk, which is 102 s.
+#[test]
+fn download_at_the_link_rate_keeps_its_snapshot_when_the_source_takes_a_newer_one() {
+    let state = State {
+        link_bytes_per_s: 40e3,
+        ..State::new()
+    };
+    let timeout = 2 * MAX_CHUNK_ACCOUNTS / 4 * STEP + Duration::from_secs(1);
+    state.assert_completes(&[Behavior::SlowAndReplacing], 0, timeout);
+}
+
+#[test]
+fn follower_on_a_slow_link_leaves_an_upstream_that_trickles_its_snapshot() {
+    let state = State {
+        link_bytes_per_s: 1.25e6,
+        ..State::new()
+    };
+    let sources = [Behavior::TricklingLater, Behavior::Honest];
+    state.assert_completes(&sources, 0, 5 * STALL_TIMEOUT);
+}
+
 /// The source needs two rounds of one step per account of a chunk, and a step per request for offers.
 #[test]
 fn a_slow_download_keeps_its_chunks_when_the_sources_are_asked_again() {
@@ -479,6 +519,7 @@ fn abandoned_snapshot_is_not_downloaded_after_a_recovery() {
         state.network.genesis.build_committee().into(),
         &NodeRole::Follower,
         &peers,
+        LINK_BYTES_PER_S,
         1,
     );
     (0..peers.len()).for_each(|index| {
@@ -525,6 +566,7 @@ fn snapshot_of_the_first_block_of_an_epoch_is_downloaded_after_a_recovery() {
         network.genesis.build_committee().into(),
         &NodeRole::Follower,
         &list_sources(1),
+        LINK_BYTES_PER_S,
         1,
     );
     download.handle_input(Duration::ZERO, &PeerEvent::Connected(PeerIndex(0)));
