@@ -797,12 +797,14 @@ See [the lease](../freshness-lease.md).
 - [A validator on a slow link stayed half a minute behind](bug-slow-link-never-catches-up.md)
 - [An honest minority with slow links throttles the ledger](bug-slow-minority-throttles-ledger.md)
 - [Validators on slow links lagged by twice their delay](bug-late-relay-drops-distant-copies.md)
+- [Validators with busy writers took snapshots at different heights](bug-snapshot-heights-diverge.md)
 - [With under 8 validators and f down, commits waited for a catch-up](bug-small-committee-waits-for-catch-up.md)
 - [After a crash, the remaining lanes refused payments before the ledger's settlement window was full](bug-crashed-lanes-keep-their-settlement-windows.md)
 - [After one outage, distant correct validators hold the starvation share at its minimum](bug-starvation-share-never-recovers.md)
 - [A validator that reads slowly fetches what waits in its own sockets, and never catches up](bug-slow-reader-fetches-its-own-backlog.md)
 - [On a slow disk, a catch-up makes a validator discard its pushes](bug-catch-up-displaces-pushes-on-slow-disk.md)
 - [An overloaded network keeps itself overloaded with state requests](bug-state-request-storm.md)
+- [A state transfer at the full link rate discarded its chunks](bug-state-transfer-discards-progress.md)
 - [A state transfer never ended if it had to wait for offers and snapshots were frequent](bug-state-transfer-stale-offers.md)
 - [Unauthenticated connections can delay a peer's connection](bug-strangers-delay-reconnection.md)
 - [A long run of uncertified blocks made header sync back off from honest peers](bug-uncertified-run-backs-off-honest-peers.md)

@@ -1,4 +1,4 @@
-//! When snapshots are taken, and the thread that writes them.
+//! The thread that writes snapshots, at the checkpoints that the [`Schedule`] selects.
 //!
 //! The writer copies a few thousand accounts at a time from the running ledger, so a snapshot pauses nothing, and is
 //! never in memory as a whole.
@@ -25,12 +25,11 @@ use vatrena_storage::{
 };
 use vatrena_types::{Day, Height, StateCertificate, StateHeader, merkle::MerklePath};
 
+use self::schedule::{Checkpoint, Schedule};
 use crate::{ExecutionContext, Shared, receive_item};
 
-/// A snapshot is due after this many transactions per account, so writing snapshots costs about 40
-/// bytes per transaction, and its increments are at most about twice its size.
-const INTERVAL_TRANSACTIONS_PER_ACCOUNT: u64 = 3;
-const MIN_INTERVAL_TRANSACTIONS: u64 = 1_000_000;
+mod schedule;
+
 /// Less is not worth a sync.
 const MIN_WRITE_BYTES: usize = 512 << 10;
 
@@ -82,21 +81,18 @@ struct SnapshotJob {
     paths: Vec<MerklePath>,
 }
 
-/// Decides when to take a snapshot, and hands it to the writer thread.
+/// Hands the snapshots that are due to the writer thread.
 pub struct SnapshotScheduler {
     writer: Sender<SnapshotJob>,
     shared: Arc<Shared>,
     is_writing: Arc<AtomicBool>,
-    last_height: Height,
-    last_transaction_count: u64,
-    /// The transactions between the start of the last snapshot and that of the process.
-    carried_transaction_count: u64,
+    schedule: Schedule,
 }
 
 impl SnapshotScheduler {
-    /// Returns the transactions since the last snapshot began, given those since the start of the process.
+    /// Returns the transactions since a snapshot was last due, given those since the start of the process.
     pub fn count_since_snapshot(&self, transaction_count: u64) -> u64 {
-        self.carried_transaction_count + transaction_count - self.last_transaction_count
+        self.schedule.count_since_due(transaction_count)
     }
 
     /// Takes a snapshot of the newest complete checkpoint if one is due and the writer is idle.
@@ -107,29 +103,21 @@ impl SnapshotScheduler {
         certificate: Arc<StateCertificate>,
         transaction_count: u64,
     ) {
-        let height = certificate.statement.height;
         let account_count = self.shared.certified_state.read().count_accounts();
-        let interval_transactions = (u64::from(account_count) * INTERVAL_TRANSACTIONS_PER_ACCOUNT)
-            .max(MIN_INTERVAL_TRANSACTIONS);
-        // All nodes start an interval at the same checkpoint, and count transactions from there. So their
-        // snapshots have the same heights, and a state transfer can draw on all of them.
-        let get_interval = |height: Height| height.0 / context.snapshot_interval_blocks;
-        // A state transfer accepts no snapshot from before a recovery, and one from before a change only from a majority.
-        let start_height = context
-            .membership
-            .get_value()
-            .committee
-            .get_start_block()
-            .height;
-        let is_outdated = start_height > 0 && (self.last_height..height).contains(&start_height);
-        let is_due = is_outdated
-            || self.count_since_snapshot(transaction_count) >= interval_transactions
-            || get_interval(height) > get_interval(self.last_height)
-            || self.shared.is_snapshot_requested.load(Ordering::Relaxed);
-        if is_due && !self.is_writing.swap(true, Ordering::Relaxed) {
-            (self.shared.is_snapshot_requested).store(false, Ordering::Relaxed);
-            (self.last_height, self.last_transaction_count) = (height, transaction_count);
-            self.carried_transaction_count = 0;
+        let committee = &context.membership.get_value().committee;
+        let checkpoint = Checkpoint {
+            height: certificate.statement.height,
+            timestamp_ms: certificate.statement.timestamp_ms,
+            epoch_start_height: committee.get_start_block().height,
+            account_count,
+            transaction_count,
+        };
+        if (self.shared.is_snapshot_requested).swap(false, Ordering::Relaxed) {
+            self.schedule.request_snapshot();
+        }
+        let is_writing = self.is_writing.load(Ordering::Relaxed);
+        if self.schedule.select_checkpoint(checkpoint, is_writing) {
+            self.is_writing.store(true, Ordering::Relaxed);
             let first_indexes = (0..account_count).step_by(MAX_CHUNK_ACCOUNTS as usize);
             *self.shared.snapshot_versions.lock() = SnapshotVersions::new(account_count);
             let state = self.shared.certified_state.read();
@@ -162,9 +150,12 @@ pub fn start_thread(
         writer,
         shared: shared.clone(),
         is_writing: is_writing.clone(),
-        last_height,
-        last_transaction_count: 0,
-        carried_transaction_count,
+        schedule: Schedule::new(
+            context.snapshot_interval_blocks,
+            snapshot,
+            shared.resumed_height,
+            carried_transaction_count,
+        ),
     };
     context.metrics.snapshot_height.set(u64::from(last_height));
     context.spawn_thread("snapshot-writer", move |context| {

@@ -96,7 +96,7 @@ pub struct NodeConfig {
     pub submission_pool_us: u64,
     /// How long received batches are pooled, so that they share a verification of signatures and a sync.
     pub verification_pool_us: u64,
-    /// The most blocks between two state snapshots. Under load, the transaction count triggers one sooner.
+    /// The blocks between two state snapshots. Under load, the transaction count triggers one sooner, and a large state omits some.
     pub snapshot_interval_blocks: u64,
     /// The most memory for the filters of the payment ids. With less, execution reads the disk more often.
     pub id_filter_mib: u64,
