@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use vatrena_node::config::NodeConfig;
 use vatrena_node::operator::{FindingCode as Code, MemberState};
@@ -21,6 +21,24 @@ fn start_with_peers(mut cluster: Cluster) -> (Cluster, [FaultyValidator; 3]) {
     let peers = [1, 2, 3].map(|index| FaultyValidator::start_node(&cluster, index));
     cluster.wait_until_healthy();
     (cluster, peers)
+}
+
+#[test]
+fn node_that_lags_names_the_owner_whose_batches_it_has_to_fetch() {
+    let (cluster, peers) = start_with_peers(Cluster::create_monitored(4, DELTA_MS));
+    *peers[0].bulk.delayed_peers.lock().unwrap() = Some(vec![0]);
+    peers[0].bulk.delay_ms.store(3_600_000, Relaxed);
+    let _writer = HungThread::stop_thread(&cluster.processes[OBSERVER], "batch-writer");
+    // The first block after an idle interval does not count, so each lane gets several payments.
+    let payments = Vec::from_iter((0..20).map(|index| {
+        std::thread::sleep(Duration::from_millis(DELTA_MS / 2));
+        cluster.submit_payment(1 + index % 2)
+    }));
+    let report = cluster.wait_for_finding(OBSERVER, Code::BatchesWithheld, &[1]);
+    assert!(report.members[1].withheld_bytes_per_second > 0);
+    for payment in payments {
+        payment.join().unwrap();
+    }
 }
 
 #[test]
