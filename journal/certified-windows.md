@@ -21,6 +21,15 @@ Times are in ms. On one machine, each figure is one of three alternating runs on
 | `main-false-lag`, 64 hosts | Payments a second | 113,000 | The whole load |
 | | Commit p50 / p99 | 2,441 / 9,249 | 166 / 247 |
 
+Each of the next runs was alone on 32 cores. They compare 0.7.0 with commit 7479e4cf, which also has [the new admission](admission-by-window.md), voter sets and faster verification, so the gain is not that of the windows alone.
+
+| Commit p99 | 0.7.0 | 7479e4cf |
+|---|---|---|
+| `tight-links-byzantine` | 810; 857; 611 | 178; 186; 156 |
+| `tight-links-silent` | Not run again; formerly 1,712 | 519; 495; 464 |
+
+The latter misses its target of 420. Its two seconds around the fault have a p99 of 444 to 856, while clients leave the silent validators, and later seconds have about 170.
+
 `main-byzantine` did not gain on 64 hosts: its settlement p99 was 937 with 0.7.0, and 1,096 afterwards.
 
 ## How a validator that lags learns the certificate
