@@ -118,8 +118,6 @@ pub struct MeshConfig {
     /// The time after a write within which datagrams repeat its bytes, unless TCP has delivered them. `None` opens
     /// no socket for datagrams.
     pub repair_duration: Option<Duration>,
-    /// Whether a read of a control socket leaves its acknowledgement to the next write.
-    pub defers_acknowledgements: bool,
     /// Differentiated services code point of outgoing packets.
     pub dscp: u8,
 }
@@ -179,7 +177,6 @@ impl MeshConfig {
             replacement_silence: Duration::from_millis(1500),
             write_stall_timeout: None,
             repair_duration: None,
-            defers_acknowledgements: true,
             dscp: 0,
         }
     }

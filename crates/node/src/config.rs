@@ -56,12 +56,11 @@ pub struct NodeConfig {
     /// where they limit the hosts. See `journal/control-packets.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub staggered_locks: bool,
-    /// Sends and accepts no datagrams, so that only TCP replaces lost control packets.
+    /// Sends and accepts no datagrams, so that only TCP replaces lost control packets. Set it where UDP is not
+    /// permitted. On a lossy link it saves packets, and far more messages miss Δ; see
+    /// `journal/lost-control-packets.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub tcp_only_control: bool,
-    /// Lets each read of a control socket cause TCP's acknowledgement, which adds about a tenth to the packets.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub immediate_control_acks: bool,
     /// The least time between two wake-ups of the control or the bulk thread during a burst of
     /// messages. By default 16 µs per validator, and at most 1 ms.
     pub wake_interval_us: Option<u64>,
@@ -139,7 +138,6 @@ impl Default for NodeConfig {
             acknowledgement_delay_ms: 30,
             staggered_locks: false,
             tcp_only_control: false,
-            immediate_control_acks: false,
             wake_interval_us: None,
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,

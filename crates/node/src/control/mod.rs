@@ -138,7 +138,6 @@ fn create_mesh_config(context: &ControlContext, membership: &Membership) -> Mesh
         .filter(|&(peer, _)| config.peers[peer].key != own_key)
         .collect();
     (config.repair_duration).take_if(|_| context.config.tcp_only_control);
-    config.defers_acknowledgements = !context.config.immediate_control_acks;
     config.wake_interval = context.config.get_wake_interval(genesis);
     config.usage_meter = UsageMeter::with_link_budget(context.bulk_usage.get_link_budget().clone());
     config.flow_relay = Some(context.flow_relay.clone());
