@@ -3,7 +3,7 @@
 ## Problem
 
 With 31 of 64 validators down, every commit waits for the slowest host, and a probe had cut that host's round trip to a quarter with a quarter of the packets ([the table](where-the-time-goes-in-0.7.0.md)).
-The goal was a quarter of the control plane's packets and a fifth of its bytes, with no extra hop in a commit. **It was missed, and it is below the floor.** The defaults save a tenth of the packets, and no bytes.
+The goal was a quarter of the control plane's packets and a fifth of its bytes, with no extra hop in a commit. **It was missed, and it is below the floor.** The defaults save a tenth of the packets, or a quarter with f down, and no bytes.
 
 ## What is sent
 
@@ -56,6 +56,7 @@ Real processes: 16 validators with the intervals and delays of `main`, 8,000 pay
 Linux acknowledges when a read empties a socket that has received two short segments, as a lock and a commit vote are. No socket option prevents that, so a control socket peeks at its input and leaves one byte in the kernel. With an MTU of 1500, 21 fell only to 15.
 
 It costs a second system call per read, and 1 to 3 needless retransmissions per link and second on loopback, where the sender's tail-loss probe is shorter than 40 ms. Hosts had 0.2.
+With 31 of 64 hosts down, a validator sent 260 acknowledgements a second instead of 897, beside 2,900 segments with data. The commit p50 / p99 was 317 / 601 against 312 / 566 ms, and runs of one build differed by more. `0764cceb` has the switch.
 
 **What failed.** The first version never released the byte. Ten short segments without an answer then closed the sender's congestion window, and the next frame waited 28 to 36 ms. Every fourth record now releases it, and on a lossy link every record does.
 
@@ -71,6 +72,15 @@ In the simulator, with 64 validators, independent delays with a median of 4 ms, 
 
 Reading first helps only a late host: with 8 starved hosts it saved 5% of all locks. In noisier runs, 24 backups saved no further writes, and a wait after 12 or 33 received locks saved at most 1% of the locks.
 With f down nobody is a backup.
+
+On 64 hosts, alternately, with `0764cceb`:
+
+| `main` | Segments with data | Control MB in a run | Commit p50 / p99, ms | Hosts with a steal over 30% |
+|---|---|---|---|---|
+| Default | 4,117; 4,141 | 132; 132 | 162 / 238; 168 / 236 | 2; 3 |
+| `staggered_locks` | 3,638; 3,655 | 99; 99 | 163 / 254; 171 / 322 | 3; 5 |
+
+The hosts were noisier in its runs, so the loss is uncertain, but there is no gain. **It stays off.** The backups rotate, so slow hosts are often among those that a quorum needs. Making the slowest hosts the backups might avoid that, if all could agree on who they are.
 
 ## Considered and not built
 

@@ -32,6 +32,9 @@ Acknowledgements are delayed by up to 40 ms, so a repetition is either late or o
 
 The chosen rows also acknowledge each read on a lossy link, as 0.7.0 did on every link, since its congestion window can be as small as two segments.
 
+Further runs at 1% and 30 ms had 2, 0 and 9 late messages with 16 validators. With 24 they had 6, 11, 10 and 6 of 745,000, and at most 3 untimely validators in the first two, against 330 and 263 messages and up to 10 validators with `tcp_only_control`. The commit p50 was 172 to 181 ms against 170 and 172.
+The machine was shared. One more run with 24 had 1,433 late messages, and one with 32 overloaded it, so **larger committees at an MTU of 1500 are not measured.** Two runs had a p99 of 786 and 1,371 ms although no control message took over 180; the cause was not found.
+
 **What failed on hosts.** The first timeout ran on 64 hosts at 0.5% loss. The untimely validators fell from 8-16 a second to 3-12, while five hosts had a steal over 30%. But each validator sent 2,231 datagrams a second for 34 repairs, the p50 rose from 197 to 206 ms,
 and two hosts with a steal of 53% received 51 and 58% of their messages late, against at most 18% with 0.7.0. Such a host acknowledges late, so it got most writes several times. Hence the second timeout, and no datagrams at all on a link whose acknowledgements are usually over 60 ms late.
 

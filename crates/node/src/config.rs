@@ -51,9 +51,9 @@ pub struct NodeConfig {
     /// How long an acknowledgement or a heartbeat waits for another control message to the same
     /// peer, capped at Δ/2. Under load they ride on votes, and no commit waits for them.
     pub acknowledgement_delay_ms: u64,
-    /// Lets a third of the validators wait with each lock. With 64, that saves a fifth of the control packets and a
-    /// quarter of the bytes. It is off because a commit takes about 2 ms longer where packets are cheap; turn it on
-    /// where they limit the hosts. See `journal/control-packets.md`.
+    /// Lets a third of the validators wait with each lock. On 64 hosts, that saved a tenth of the control packets and a
+    /// quarter of the bytes. It is off because commits were slower there; turn it on
+    /// if control traffic limits the links. See `journal/control-packets.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub staggered_locks: bool,
     /// Sends and accepts no datagrams, so that only TCP replaces lost control packets. Set it where UDP is not
