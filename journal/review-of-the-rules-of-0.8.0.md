@@ -77,7 +77,8 @@ On real processes, with an id window of two days:
 - A return whose `InstdAgt` and `RtrChain/CdtrAgt` named different banks paid the first of them.
 - `INSTTC01` as a proprietary instrument settled without an answer.
 
-The first and the third are fixed. On the second day, the Python client, `pay` and `pay --deadline` now report an unknown outcome, and a frozen payer still renews its ids.
+All three are fixed. On the second day, the Python client, `pay` and `pay --deadline` now report an unknown outcome, and a frozen payer still renews its ids.
+The contradictory return gets `PDNG`. The first version of that fix refused a chain whose agent had only a name or an LEI.
 
 `issue`, `pay --deadline`, `pay-file` with a replaced key, ten spellings of amounts, four of times and eleven other quotations of agents gave right answers.
 
