@@ -18,7 +18,7 @@ and a rotation of the encryption key made a gateway exit.
 The first version logged `reloaded the credential` at the takeover. The next step then ended the old credential under the instant payments that still awaited their answers, and those got 503 after their timeout.
 The line now follows the last such request. The test had passed at 40 payments a second, since its hubs answered at once.
 
-A transaction that was signed just before the rotation of its account key gets `wrong_key`, which uses no id. The gateway signs it again with the staged key.
+A transaction that was signed just before the rotation of its account key gets `wrong_key`, which uses no id. The gateway signs it again with the staged key. Without that, a request failed at 1,000 payments a second.
 
 ## Tests
 

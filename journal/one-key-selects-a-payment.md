@@ -55,7 +55,9 @@ Ten defects of the harness run in CI, and each violates its own invariant within
 | A date for an id that may have moved before version 3 | 1 |
 | `NARR` instead of `NOOR` | 0, since the model takes such a request to mean the own payment. An example has it |
 
-Seeds 3,000 to 11,999 had no violation.
+Seeds 3,000 to 11,999 had no violation, and with streams neither had 40,000 to 48,999.
+
+An early version of the model ran on the selection of 0.7.0. In 10 of 300 histories, a message selected another bank's transaction. Of the other 60 failures, about 9 were faults of the oracle, and that run was not repeated with the final one.
 
 `each_message_affects_and_reports_its_own_payment_or_nothing` does the same through three real gateways, across a move and the activation. With 100,800 payments, of which 86,496 were sent,
 none of 58,998 answers, 98,804 status requests and 28,877 returns had a wrong result. Each omitted a quarter of its fields at random, so about half were pending. That was one run of a debug build, in 547 s.
