@@ -125,7 +125,9 @@ def run_scenario(
     byzantine = sorted({index for fault in byzantine_faults for index in fault["validators"] or []})
     stable_since_ms = (start_s + 1) * 1000 if scenario.has_stable_view else None
     with contextlib.closing(RecordWriter(record_path, "operator")) as writer:
-        writer.write_event(Expectations(byzantine, [], stable_since_ms, scenario.exceeds_delta))
+        writer.write_event(
+            Expectations(byzantine, [], stable_since_ms, scenario.exceeds_delta, int(end_s * 1000))
+        )
         for entry in result["validators"]:
             writer.write_event(_inspect_validator(program, directory, entry, monitor))
     findings = check_record(read_record(record_path))

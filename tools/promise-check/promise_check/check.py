@@ -134,7 +134,8 @@ def _check_timing(
     findings.counts["voter sets"] = sum(header.voter_set > 0 for header in headers)
     findings.counts["reported breaches of delta"] = breach_count
     times_ms = (block.header.timestamp_ms for block in history.blocks if block.batches)
-    intervals_ms = (end - start for start, end in itertools.pairwise(times_ms))
+    loaded_times_ms = (min(time_ms, expectations.load_end_ms) for time_ms in times_ms)
+    intervals_ms = (end - start for start, end in itertools.pairwise(loaded_times_ms))
     findings.max_block_interval_ms = max(intervals_ms, default=0)
     if expectations.exceeds_delta:
         findings.check_condition(breach_count > 0, "P7", "no validator reported a breach of delta")

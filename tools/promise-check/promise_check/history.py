@@ -30,7 +30,7 @@ class Findings:
     violations: list[Violation] = field(default_factory=list)
     counts: collections.Counter[str] = field(default_factory=collections.Counter)
     max_block_interval_ms: int = 0
-    """Between consecutive blocks with transactions."""
+    """Between consecutive blocks with transactions, during the load."""
     """How much was compared, by kind."""
 
     def check_condition(self, condition: bool, promise: str, message: str) -> bool:

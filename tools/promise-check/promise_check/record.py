@@ -160,6 +160,8 @@ class Expectations(Event):
     stable_view_since_ms: int | None = None
     """The time from which only bulk links were slow."""
     exceeds_delta: bool = False
+    load_end_ms: int = 0
+    """Later blocks do not count toward the longest interval between blocks."""
 
 
 @dataclass(frozen=True)
