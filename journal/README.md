@@ -23,7 +23,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Fixed deadlines, and a successor that the blame names](fixed-deadlines.md)
 - [A deadline that flapping links cannot restart](sustained-deadline.md)
 - [Round 0 during the view change](early-start.md)
-- [Ordering with a bare quorum](bare-quorum.md)
+- [Ordering with a bare quorum](bare-quorum.md), whose wait of Δ the next supersedes
 - [Voter sets](voter-sets.md)
 - [What a poll asks, and when it is answered](poll-contents.md)
 - [Short stalls and corrected clocks](interruptions-and-clocks.md)
@@ -36,7 +36,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Can a parameter or a withholder prevent the next change?](changes-that-delay-a-network.md)
 - [Protocol versions and rolling upgrades](protocol-versions.md)
 - [Recovery by reports and one decision](recovery-by-decision.md)
-- [Block and batch intervals](intervals.md)
+- [Block and batch intervals](intervals.md); [bulk data under packet loss](bulk-data-under-loss.md) supersedes its choice of CUBIC
 - [Input barriers, receive costs and the handshake thread](input-barriers.md)
 - [The control transport and its cost](control-plane.md)
 - [Fewer packets and wake-ups](packets-and-wake-ups.md)
@@ -60,11 +60,11 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [The collapse with f validators down, and signatures before execution](signatures-before-execution.md)
 - [A batch verifier of the project's own](batch-verifier.md)
 - [Wake-ups by thread, and which ones were removed](wake-ups.md)
-- [Sharing the checks of signatures](shared-signature-checks.md)
+- [Sharing the checks of signatures](shared-signature-checks.md), whose deferral is [removed](shared-signature-checks.md#the-deferral-was-removed)
 - [Fetching headers from peers of which half may lie](header-catch-up.md)
 - [Catching up under load](catch-up-under-load.md)
 - [The lanes on slow hosts](slow-hosts.md)
-- [Result certificates release the lane windows](certified-windows.md)
+- [Result certificates release the lane windows](certified-windows.md), which supersedes the windows and the starvation share in [the bounds of the bulk plane](bulk-plane-bounds.md), [catching up under load](catch-up-under-load.md) and [slow hosts](slow-hosts.md)
 - [State transfer without the index of ids](state-transfer.md)
 - [When a node without data gives up on a snapshot](snapshot-choice.md)
 
@@ -114,8 +114,8 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Client failover](client-failover.md)
 - [Failover when an attack begins](failover-under-attack.md)
 - [One overload signal](overload-signal.md), which supersedes the entries on admission control and client failover
-- [Admission by the rate of settlements](admission-by-settlement.md)
-- [Admission follows the lane window](admission-by-window.md), which supersedes that entry
+- [Admission by the rate of settlements](admission-by-settlement.md), superseded by the next
+- [Admission follows the lane window](admission-by-window.md)
 - [What a client does beyond capacity, and with old answers](client-overload.md)
 - [Why readers of the whole log fell behind](log-reader.md)
 - [What a lookup and a proven balance cost](reads.md)
@@ -131,7 +131,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [The speed of gateways, status requests and reruns](speed-of-gateways-and-files.md)
 - [What a message selects, and what a hub reads](messages-about-payments.md)
 - [One search for second payments and false statuses](search-over-payments-and-messages.md)
-- [One key selects a payment, and the model test](one-key-selects-a-payment.md), which supersedes the selection in the two before it
+- [One key selects a payment, and the model test](one-key-selects-a-payment.md), which supersedes the selection in the two before it, and the cases of moved BICs in [ambiguous messages](limits-of-selection.md)
 - [Streams of the hub's inbox](inbox-streams.md)
 - [Hubs, the audit log and reloading](hubs-and-reloading.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
@@ -143,7 +143,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Planned stops, and what a change still costs](planned-stops.md)
 - [Faults of the clients and the status that had one cause each](client-and-operator-faults.md)
 - [Monitoring that is right during an incident](monitoring.md)
-- [One rule for how many more may fail](spare-count.md)
+- [One rule for how many more may fail](spare-count.md), which supersedes the counting of faults in the two before it
 - [Guessing nothing, and checking the host](safe-defaults.md)
 
 ## Verification

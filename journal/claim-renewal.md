@@ -46,7 +46,7 @@ Outcomes now depend only on whether a claim exists.
 
 ## Resendings that are only looked up
 
-Release 0.7.0 renewed ids only as a side effect of sending the payment itself. A tester found a row that `pay-file` looked up instead, because it had been deferred.
+Release 0.7.0 renewed ids only as a side effect of sending the payment itself. An independent test found a row that `pay-file` looked up instead, because it had been deferred.
 It was reported as settled on day 3, and paid again on day 4. A search for every lookup inside a sending found six more such paths:
 
 - a row that has become invalid, or whose key is on another machine;
@@ -67,7 +67,7 @@ a lookup shows the ids as withheld once the earlier receipts have left the windo
 A payment that is withheld because of its date renews nothing, since its ids may be unused or another payment's.
 
 The first version of this rule left one exception: an answer that f + 1 validators gave without a renewal, since a client could not tell a replaced key from a difference
-of clocks at midnight. It was thought to concern only stored bytes. A tester paid twice through it within an hour, with a second machine that still had the old key file.
+of clocks at midnight. It was thought to concern only stored bytes. An independent test paid twice through it within an hour, with a second machine that still had the old key file.
 The client now reads the head after such answers. It accepts them only if the network's date is still that of the claim, and otherwise the status is unknown.
 
 ## The start of a window

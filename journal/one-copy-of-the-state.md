@@ -30,10 +30,10 @@ The machine had 32 cores and a load average of 100 to 170 from other jobs, so ti
 | A snapshot decoded, hashed and indexed in parallel, from its table of chunks | 10.8 s for 10 million accounts | 5.4, 5.8, 5.9 and 7.2 s for 40 million, and 31 CPU seconds |
 | `accounts.csv` in one pass; one thread splits the rows, and the others hash, parse and index them | 88 s | 18.6, 19.4, 20.9, 22, 32 and 35 s, and 57 CPU seconds. The threads waited twice as long for a core as they ran |
 | The file's limit raised from 4 to 64 GiB | 50 million accounts were refused | They start in 25 s, with 232 bytes each |
-| Checkpoints hashed in up to four parts | `state-hasher` 1.07 to 1.44 µs per payment, on this machine | 0.28 to 0.52 on that thread, and 0.8 to 1.0 on the workers |
-| One summary per page of reservations instead of two ordered sets, and answers prefetched | `executor` 3.59 and 3.94 µs per instant payment, on this machine | 3.30 and 3.46 |
+| Checkpoints hashed in up to four parts | `state-hasher` 1.07 to 1.44 µs per payment, on the development machine | 0.28 to 0.52 on that thread, and 0.8 to 1.0 on the workers |
+| One summary per page of reservations instead of two ordered sets, and answers prefetched | `executor` 3.59 and 3.94 µs per instant payment, on the development machine | 3.30 and 3.46 |
 
-The first start misses its target of 15 s on this machine. 200 million accounts were not run.
+The first start misses its target of 15 s on the development machine. 200 million accounts were not run.
 
 ## What did not gain
 

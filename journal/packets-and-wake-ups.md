@@ -58,7 +58,7 @@ By itself, in an overloaded `local-64`, the change took a link from 74 + 11 segm
 
 ### Wake-ups are paced
 
-The mesh sleeps without watching its sockets while events come faster than `wake_interval_us`. Holding another lane's batch no longer wakes the control thread. `local-64`, which overloads this machine, one run each:
+The mesh sleeps without watching its sockets while events come faster than `wake_interval_us`. Holding another lane's batch no longer wakes the control thread. `local-64`, which overloads the development machine, one run each:
 
 | Variant, cumulative | Committed of 5,000 a second | Control thread, millicores |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Guessing nothing, and checking the host
 
-**Problem.** Testers ran release 0.7.0 as a bank would: in containers, behind load balancers, and with other banks' spellings. They found 16 faults and listed 23 unsafe defaults.
+**Problem.** Independent tests, which models made, ran release 0.7.0 as a bank would: in containers, behind load balancers, and with other banks' spellings. They found 16 faults and listed 23 unsafe defaults.
 Nearly all had one of four causes: a value was guessed, a probe did not follow the phase of the process, a certificate had no life cycle, or a property of the host was assumed.
 
 One constraint shaped most choices. A running network must roll to this release, and a node that refuses to start counts as faulty. So a start is refused only where going on can lose data or leak it.

@@ -20,7 +20,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 57 |
-| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 70 |
+| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 74 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 39 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 31 |
 | [Other and unknown causes](#other-and-unknown-causes) | 19 |

@@ -22,7 +22,7 @@ That exemption is an open bug, for which no fix was attempted:
 Now the quoted dates rule out a former owner only if the selected payment has each of them (`has_date`), and that return gets `PDNG`. A return that quotes the new owner's date is a correct one of that payment.
 
 **Open.** A return that an earlier build has settled with such a wrong date can get `PDNG` when it is resent, if its only id is a UETR that a resending of the payment had added. No money moves twice.
-A tester showed that on real processes. The likely cause is that the stored original lacks that UETR. No fix was attempted, and it has no test.
+An independent test showed that on real processes. The likely cause is that the stored original lacks that UETR. No fix was attempted, and it has no test.
 
 **Tests.** `a_forgotten_id_does_not_rule_out_the_former_owner_of_a_bic` and `a_return_with_a_uetr_and_the_date_of_neither_payment_does_not_pay_the_new_owner_of_a_bic`, which was an expected failure, in `crates/payments/tests/rule/messages/windows.rs`.
 

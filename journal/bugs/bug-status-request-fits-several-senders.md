@@ -30,7 +30,7 @@ An `InstdAgt` that the payment's bank has had no longer proves a mismatch, and a
 `an_own_void_does_not_answer_for_a_payment_whose_bic_has_moved` deleted an id from the directory without a record of that loss. It now clears the whole record, as before protocol version 3, and expects the same statuses.
 Another model showed that the old state is reachable under version 2, if the genesis file has the id. A request without `InstdAgt` then got the status of the first owner's payment, and no longer `PDNG`, although the asking bank had had the id too. The cause of this regression was that a single known sender ended the lookup of the own id.
 Now, if no member has the quoted sender's id, and the other agents allow the asking bank as the sender, the own id is looked up before another bank's transaction is selected. If an own one may fit, the answer is `PDNG`. `an_own_void_keeps_a_request_pending_after_a_second_unrecorded_move` was the expected failure, and now passes.
-The tester of that rule found that an own holder with other agents could hide a rejected duplicate with the quoted one, whose request got the first owner's `ACSC`. So any own use of the id now counts. The test is `an_own_duplicate_keeps_a_request_pending_after_a_second_unrecorded_move`.
+An independent test of that rule found that an own holder with other agents could hide a rejected duplicate with the quoted one, whose request got the first owner's `ACSC`. So any own use of the id now counts. The test is `an_own_duplicate_keeps_a_request_pending_after_a_second_unrecorded_move`.
 Such a request costs a further lookup, and can get `PDNG` under version 3 too. The rule does not help if the own transaction has never arrived, or if the id has moved on to another member.
 The tests of a paused gateway wait for a reservation by the member name, since its moved BIC alone now gets `PDNG`.
 
