@@ -59,7 +59,7 @@ The `verify` threads were runnable for 4.2 of those, and ran for 0.9. A hypervis
 | Change | What it does |
 |---|---|
 | Early checks | One thread verifies stored batches, in rounds of 2,048 to 4,096 signatures, before a block orders them. A block then needs no burst of four or more threads, and often none |
-| A limit on threads | While verification takes 1.5 times its CPU time, one thread runs, and one more for every 6 waiting jobs. The state tree then uses its workers only for a backlog of 8 checkpoints |
+| A limit on threads | While verification takes 1.5 times its CPU time, one thread runs, and one more for every 6 waiting jobs, until a job has waited 200 ms. The state tree then uses its workers only for a backlog of 8 checkpoints |
 | Priorities | `bulk`, `batch-check` and `batch-writer` have nice -5, if the process may set that |
 
 `spare_starved_host = false` turns the last two off.
@@ -73,7 +73,19 @@ The `verify` threads were runnable for 4.2 of those, and ran for 0.9. A hypervis
 | Settlement p50 | **710; 730; 568** | 1,721; 1,602; 1,353 |
 | Settlement p99 | **1,447; 1,443; 980** | 2,751; 2,118; 2,470 |
 
-So a host that has no CPU time to spare moves its delay from the commits to the settlements.
+**That first limit was wrong.** It counted only jobs, and with small blocks the 40 jobs that start 8 threads take 2 s to arrive. In three runs of the full 25 s, a settlement took up to 3,252, 3,680 and 3,644 ms, against the workload's bound of 3,000.
+With the priorities and without the limit, it took up to 1,887, 2,053 and 2,759, at a commit p99 of 786, 849 and 1,102. So the limit now ends once a job has waited 200 ms. A host with no CPU time to spare then loses most of the gain in commits.
+
+On 64 hosts with 31 killed, the slowest survivor had a steal of 45%. These runs have the first limit, and the other survivors' steal varied between them:
+
+| | 0.7.0 | `spare_starved_host = false` | `true` |
+|---|---|---|---|
+| Commit p50 | 449; 523 | 317; 498 | 255; 327 |
+| Commit p99 | 721; 973 | 601; 1,442 | 522; 1,002 |
+| Settlement p99 | 1,188; 1,935 | 804; 1,764 | 664; 1,340 |
+| That survivor's `verify` threads that were runnable without a core, in the first runs | 3.26 | 0.49 | 0.20 |
+
+So the early checks removed most of the runnable threads. A healthy validator had 7,683 context switches a second, and took 2.09 cores against 2.07 for 0.7.0, which skips a third of the signatures.
 
 **The first early checks repeated work.** A block's job verified the batches of a running round again, so `verify` took 2.6 to 2.7 µs per payment in `capacity`, and up to 7.3 with AVX2.
 The reader now waits for such a round, and it takes 1.8 to 1.9, or 4.7 to 5.3.

@@ -12,7 +12,10 @@ mod scheduler;
 #[cfg(test)]
 mod tests;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::{Condvar, Mutex};
 use vatrena_types::Batch;
@@ -59,8 +62,7 @@ impl VerificationQueue {
 
     /// Offers stored batches for an early check. It never waits for one.
     pub fn offer_batches(&self, batches: &[Arc<Batch>]) {
-        let now = self.origin.elapsed();
-        self.update_scheduler(|scheduler| scheduler.offer_batches(now, batches));
+        self.update_scheduler(|scheduler, now| scheduler.offer_batches(now, batches));
     }
 
     pub(crate) fn get_thread_count(&self) -> usize {
@@ -92,7 +94,7 @@ impl VerificationQueue {
     }
 
     pub(crate) fn push_job(&self, job: Job) {
-        self.update_scheduler(|scheduler| scheduler.push_job(job));
+        self.update_scheduler(|scheduler, now| scheduler.push_job(now, job));
     }
 
     #[cfg(test)]
@@ -144,11 +146,12 @@ impl VerificationQueue {
         !state.is_closed
     }
 
-    /// Wakes the threads that the scheduler needs after `update`.
-    fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler<Job>) -> T) -> T {
+    /// Wakes the threads that the scheduler needs after `update`, which gets the current time.
+    fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler<Job>, Duration) -> T) -> T {
         let mut state = self.state.lock();
-        let result = update(&mut state.scheduler);
-        let started_count = state.scheduler.start_threads();
+        let now = self.origin.elapsed();
+        let result = update(&mut state.scheduler, now);
+        let started_count = state.scheduler.start_threads(now);
         state.permit_count += started_count;
         drop(state);
         (0..started_count).for_each(|_| _ = self.permit_added.notify_one());

@@ -14,6 +14,8 @@ const MIN_STARVED_SLOWDOWN: f64 = 1.5;
 const SLOWDOWN_CPU_TIME: Duration = Duration::from_millis(300);
 /// A starved host runs one thread, and one more for each this many waiting jobs: 80 ms at 150,000 payments a second.
 const JOB_COUNT_PER_STARVED_THREAD: usize = 6;
+/// Once a job has waited this long, all threads may run. So the limit delays no job by much more, however small the jobs are.
+const MAX_STARVED_WAIT: Duration = Duration::from_millis(200);
 /// A round with a forgery is wasted, since it does not tell which batch has it. So the next one waits this long.
 const FORGERY_PAUSE: Duration = Duration::from_secs(10);
 
@@ -25,7 +27,8 @@ pub enum Work<Job> {
 pub struct Scheduler<Job> {
     thread_count: usize,
     spares_starved_host: bool,
-    jobs: VecDeque<Job>,
+    /// Each with the time at which it was pushed.
+    jobs: VecDeque<(Duration, Job)>,
     pub early_checks: EarlyChecks,
     pub checks_early: bool,
     early_pause_end: Duration,
@@ -66,8 +69,8 @@ impl<Job> Scheduler<Job> {
         }
     }
 
-    pub fn push_job(&mut self, job: Job) {
-        self.jobs.push_back(job);
+    pub fn push_job(&mut self, now: Duration, job: Job) {
+        self.jobs.push_back((now, job));
     }
 
     pub fn clear_jobs(&mut self) {
@@ -76,9 +79,11 @@ impl<Job> Scheduler<Job> {
     }
 
     /// Returns how many idle threads must wake up. Each then calls [`Self::take_work`] until that returns `None`.
-    pub fn start_threads(&mut self) -> usize {
+    pub fn start_threads(&mut self, now: Duration) -> usize {
         let work_count = self.jobs.len().max(self.is_early_round_due().into());
-        let free_count = self.get_thread_limit().saturating_sub(self.working_count);
+        let free_count = self
+            .get_thread_limit(now)
+            .saturating_sub(self.working_count);
         let started_count = work_count
             .min(free_count)
             .saturating_sub(self.seeking_count);
@@ -87,14 +92,14 @@ impl<Job> Scheduler<Job> {
     }
 
     /// After `None` the calling thread is idle. Otherwise it calls [`Self::finish_work`].
-    pub fn take_work(&mut self) -> Option<Work<Job>> {
+    pub fn take_work(&mut self, now: Duration) -> Option<Work<Job>> {
         self.seeking_count -= 1;
-        let thread_limit = self.get_thread_limit();
+        let thread_limit = self.get_thread_limit(now);
         let work = if self.working_count >= thread_limit {
             return None;
         } else if !self.jobs.is_empty() {
             let job_count = (self.jobs.len().div_ceil(thread_limit)).min(MAX_POOLED_JOB_COUNT);
-            Work::Ordered(self.jobs.drain(..job_count).collect())
+            Work::Ordered(self.jobs.drain(..job_count).map(|(_, job)| job).collect())
         } else if self.is_early_round_due() {
             Work::Early(self.early_checks.take_round())
         } else {
@@ -124,8 +129,10 @@ impl<Job> Scheduler<Job> {
         self.checks_early && self.early_checks.is_round_due()
     }
 
-    fn get_thread_limit(&self) -> usize {
-        match self.is_starved() {
+    fn get_thread_limit(&self, now: Duration) -> usize {
+        let is_overdue =
+            (self.jobs.front()).is_some_and(|&(pushed_at, _)| pushed_at + MAX_STARVED_WAIT <= now);
+        match self.is_starved() && !is_overdue {
             true => (1 + self.jobs.len() / JOB_COUNT_PER_STARVED_THREAD).min(self.thread_count),
             false => self.thread_count,
         }

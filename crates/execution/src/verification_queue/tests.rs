@@ -1,4 +1,4 @@
-use std::{sync::mpsc, time::Duration};
+use std::sync::mpsc;
 
 use vatrena_types::{BatchId, Digest, testing::TestNetwork};
 
@@ -29,9 +29,13 @@ fn create_scheduler() -> Scheduler<usize> {
 /// Runs one thread until it is idle, and returns the ids of each of its early rounds.
 fn run_early_rounds(scheduler: &mut Scheduler<usize>, is_valid: bool) -> Vec<Vec<BatchId>> {
     let mut rounds = Vec::new();
-    if scheduler.start_threads() == 1 {
-        while let Some(Work::Early(batches)) = scheduler.take_work() {
-            assert_eq!(scheduler.start_threads(), 0, "a second thread starts");
+    if scheduler.start_threads(Duration::ZERO) == 1 {
+        while let Some(Work::Early(batches)) = scheduler.take_work(Duration::ZERO) {
+            assert_eq!(
+                scheduler.start_threads(Duration::ZERO),
+                0,
+                "a second thread starts"
+            );
             scheduler.finish_work(JOB_CPU_TIME, JOB_CPU_TIME);
             scheduler.finish_early_round(Duration::ZERO, is_valid);
             rounds.push(list_ids(&batches));
@@ -42,11 +46,11 @@ fn run_early_rounds(scheduler: &mut Scheduler<usize>, is_valid: bool) -> Vec<Vec
 
 fn run_slowed_jobs(scheduler: &mut Scheduler<usize>, slowdown: u32) {
     for job in 0..300 {
-        scheduler.push_job(job);
-        assert_eq!(scheduler.start_threads(), 1);
-        assert!(scheduler.take_work().is_some());
+        scheduler.push_job(Duration::ZERO, job);
+        assert_eq!(scheduler.start_threads(Duration::ZERO), 1);
+        assert!(scheduler.take_work(Duration::ZERO).is_some());
         scheduler.finish_work(JOB_CPU_TIME * slowdown, JOB_CPU_TIME);
-        assert!(scheduler.take_work().is_none());
+        assert!(scheduler.take_work(Duration::ZERO).is_none());
     }
 }
 
@@ -107,13 +111,30 @@ fn a_starved_host_starts_threads_only_for_its_backlog() {
         for slowdown in slowdowns {
             run_slowed_jobs(&mut scheduler, slowdown);
         }
-        (0..job_count).for_each(|job| scheduler.push_job(job));
+        (0..job_count).for_each(|job| scheduler.push_job(Duration::ZERO, job));
         assert_eq!(
-            scheduler.start_threads(),
+            scheduler.start_threads(Duration::ZERO),
             expected_count,
             "{slowdowns:?}, {job_count} jobs"
         );
     }
+}
+
+#[test]
+fn a_starved_host_gives_every_job_a_thread_once_one_has_waited_200_ms() {
+    let mut scheduler = create_scheduler();
+    run_slowed_jobs(&mut scheduler, 3);
+    let started_counts = [0, 50, 100, 150, 200, 250].map(|now_ms| {
+        let now = Duration::from_millis(now_ms);
+        scheduler.push_job(now, 0);
+        let started_count = scheduler.start_threads(now);
+        if now_ms == 0 {
+            // This job takes longer than the test.
+            assert!(scheduler.take_work(now).is_some());
+        }
+        started_count
+    });
+    assert_eq!(started_counts, [1, 0, 0, 0, 0, 5]);
 }
 
 #[test]
@@ -128,13 +149,13 @@ fn every_job_is_taken_in_order_under_any_interleaving() {
         while pushed_count < 100 || seeking_count + running_works.len() > 0 {
             match random.random_range(0..4) {
                 0 if pushed_count < 100 => {
-                    scheduler.push_job(pushed_count);
+                    scheduler.push_job(Duration::ZERO, pushed_count);
                     pushed_count += 1;
                 }
                 1 if pushed_count < 100 => scheduler.offer_batches(Duration::ZERO, &batches),
                 2 if seeking_count > 0 => {
                     seeking_count -= 1;
-                    let work = scheduler.take_work();
+                    let work = scheduler.take_work(Duration::ZERO);
                     if let Some(Work::Ordered(jobs)) = &work {
                         taken_jobs.extend_from_slice(jobs);
                     }
@@ -154,7 +175,7 @@ fn every_job_is_taken_in_order_under_any_interleaving() {
                 }
                 _ => {}
             }
-            seeking_count += scheduler.start_threads();
+            seeking_count += scheduler.start_threads(Duration::ZERO);
             assert!(seeking_count + running_works.len() <= 8);
         }
         assert_eq!(taken_jobs, Vec::from_iter(0..100), "seed {seed}");
