@@ -19,7 +19,7 @@ use vatrena_types::Digest;
 
 use crate::GatewayConfig;
 use crate::hubs::compute_fingerprint;
-use crate::validity::{Validity, find_next_update_s};
+use crate::validity::{Validity, find_next_update_s, is_revoked};
 
 pub fn create_provider() -> Arc<CryptoProvider> {
     aws_lc_rs::default_provider().into()
@@ -112,14 +112,33 @@ fn create_verifier(
     path: &Path,
     expiries: &mut Vec<(&'static str, i64)>,
 ) -> Result<Arc<dyn ClientCertVerifier>> {
-    let lists: Vec<_> =
-        CertificateRevocationListDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
-    let validity = Validity::from_certificates(&read_certificates(path)?)?;
+    let (lists, authorities) = (read_revocation_lists(path)?, read_certificates(path)?);
+    let validity = Validity::from_certificates(&authorities)?;
     expiries.push(("client_authority", validity.ends_at_s));
     expiries.extend(find_next_update_s(&lists)?.map(|time_s| ("revocation_list", time_s)));
-    let builder =
-        WebPkiClientVerifier::builder_with_provider(read_roots(path)?.into(), create_provider());
+    // The verifier applies no list to a root.
+    let mut roots = RootCertStore::empty();
+    for authority in authorities {
+        if !is_revoked(&authority, &lists)? {
+            roots.add(authority)?;
+        }
+    }
+    let builder = WebPkiClientVerifier::builder_with_provider(roots.into(), create_provider());
     Ok(builder.with_crls(lists).build()?)
+}
+
+/// The PEM parser skips what it does not recognize, so this fails if it may have skipped a list.
+fn read_revocation_lists(path: &Path) -> Result<Vec<CertificateRevocationListDer<'static>>> {
+    let text = String::from_utf8(std::fs::read(path)?)
+        .context("it is not PEM text; convert a list in DER with `openssl crl -inform DER`")?;
+    let lists: Vec<_> = CertificateRevocationListDer::pem_slice_iter(text.as_bytes())
+        .collect::<Result<_, _>>()
+        .context("it is not valid PEM")?;
+    ensure!(
+        lists.len() == text.matches("BEGIN X509 CRL").count(),
+        "a revocation list is not valid PEM; its -----BEGIN must be at the start of a line"
+    );
+    Ok(lists)
 }
 
 pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {

@@ -57,3 +57,20 @@ pub fn find_next_update_s(lists: &[CertificateRevocationListDer]) -> Result<Opti
     }
     Ok(times_s.into_iter().min())
 }
+
+/// Returns whether one of `lists` names `certificate`.
+pub fn is_revoked(
+    certificate: &CertificateDer,
+    lists: &[CertificateRevocationListDer],
+) -> Result<bool> {
+    let (_, certificate) = parse_x509_certificate(certificate)?;
+    for list in lists {
+        let (_, list) = parse_x509_crl(list)?;
+        if list.issuer().as_raw() == certificate.issuer().as_raw()
+            && (list.iter_revoked_certificates()).any(|entry| *entry.serial() == certificate.serial)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

@@ -5,8 +5,9 @@ use std::net::TcpStream;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType,
-    IsCa, KeyIdMethod, KeyPair, RevokedCertParams, date_time_ymd,
+    BasicConstraints, CertificateParams, CertificateRevocationList,
+    CertificateRevocationListParams, CertifiedIssuer, DnType, IsCa, KeyIdMethod, KeyPair,
+    RevokedCertParams, date_time_ymd,
 };
 use vatrena_gateway::hub_client::HubClient;
 
@@ -54,7 +55,7 @@ impl Setup {
         }
     }
 
-    fn append_revocation_list(&self, serial_number: u64) {
+    fn create_revocation_list(&self, serial_number: u64) -> CertificateRevocationList {
         let parameters = CertificateRevocationListParams {
             this_update: date_time_ymd(2020, 1, 1),
             next_update: date_time_ymd(2100, 1, 1),
@@ -68,11 +69,11 @@ impl Setup {
             }],
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        let list = parameters
-            .signed_by(&self.authority)
-            .unwrap()
-            .pem()
-            .unwrap();
+        parameters.signed_by(&self.authority).unwrap()
+    }
+
+    fn append_revocation_list(&self, serial_number: u64) {
+        let list = self.create_revocation_list(serial_number).pem().unwrap();
         let text = self.devnet.read_file("gateway-0/ca.pem") + &list;
         self.devnet.write_file("gateway-0/ca.pem", text);
     }
@@ -177,6 +178,52 @@ async fn a_revoked_certificate_is_refused_and_logged_once() {
     let mut gateway = setup.spawn_gateway();
     assert!(!gateway.wait_for_exit().success());
     assert!(gateway.read_output().contains("two revocation lists"));
+}
+
+#[test]
+fn a_revocation_list_that_cannot_be_parsed_is_refused() {
+    let setup = Setup::new();
+    let (authority, list) = (setup.authority.pem(), setup.create_revocation_list(7));
+    let text = list.pem().unwrap();
+    for content in [
+        [authority.as_bytes(), list.der()].concat(),
+        format!("{}{text}", authority.trim_end()).into(),
+        format!("{authority}\u{feff}{text}").into(),
+        format!("{authority}  {}", text.replace('\n', "\n  ")).into(),
+    ] {
+        let path = setup.devnet.get_directory().join("gateway-0/ca.pem");
+        std::fs::write(path, content).unwrap();
+        let mut gateway = setup.spawn_gateway();
+        assert!(!gateway.wait_for_exit().success());
+        let output = gateway.read_output();
+        assert!(
+            output.contains("client_ca_file") && output.contains("PEM"),
+            "{output}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_authority_in_the_file_admits_no_hub() {
+    let mut setup = Setup::new();
+    let mut parameters = CertificateParams::default();
+    (parameters.distinguished_name).push(DnType::CommonName, "issuing authority");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.serial_number = Some(7.into());
+    let key = KeyPair::generate().unwrap();
+    let issuer = CertifiedIssuer::signed_by(parameters, key, &setup.authority).unwrap();
+    let root_lists = [8, 7].map(|number| setup.create_revocation_list(number).pem().unwrap());
+    let root = std::mem::replace(&mut setup.authority, issuer);
+    setup.issue_certificate("hub", |_| {});
+    let issuer_list = setup.create_revocation_list(9).pem().unwrap();
+    for (root_list, is_accepted) in root_lists.into_iter().zip([true, false]) {
+        let text = root.pem() + &setup.authority.pem() + &root_list + &issuer_list;
+        setup.devnet.write_file("gateway-0/ca.pem", text);
+        let mut gateway = setup.spawn_gateway();
+        setup.wait_for_response("/ready", " 200 ");
+        assert_eq!(setup.is_hub_accepted().await, is_accepted);
+        gateway.stop_with(Signal::TERM);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
