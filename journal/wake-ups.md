@@ -74,9 +74,10 @@ The `verify` threads were runnable for 4.2 of those, and ran for 0.9. A hypervis
 | Settlement p99 | **1,447; 1,443; 980** | 2,751; 2,118; 2,470 |
 
 **That first limit was wrong.** It counted only jobs, and with small blocks the 40 jobs that start 8 threads take 2 s to arrive. In three runs of the full 25 s, a settlement took up to 3,252, 3,680 and 3,644 ms, against the workload's bound of 3,000.
-With the priorities and without the limit, it took up to 1,887, 2,053 and 2,759, at a commit p99 of 786, 849 and 1,102. So the limit now ends once a job has waited 200 ms. A host with no CPU time to spare then loses most of the gain in commits.
+With the priorities and without the limit, it took up to 1,887, 2,053 and 2,759, at a commit p99 of 786, 849 and 1,102. So the limit now ends once a job has waited 200 ms.
+On a busy machine, with AVX2 forced, the first limit then took up to 4,103 in one run, and the final one 2,075 and 2,252 in two. The commit p99 was 659, against 673 and 927. So a host with no CPU time to spare may lose the gain in commits.
 
-On 64 hosts with 31 killed, the slowest survivor had a steal of 45%. These runs have the first limit, and the other survivors' steal varied between them:
+On 64 hosts with 31 killed, the slowest survivor had a steal of 45%. The final limit has not run there. These runs have the first one, and the other survivors' steal varied between them:
 
 | | 0.7.0 | `spare_starved_host = false` | `true` |
 |---|---|---|---|
