@@ -49,9 +49,7 @@ fn late_majority_is_named_and_listed_before_the_timely_peer() {
     wait_until(
         "the page names the late peers, and lists them first",
         || {
-            // Under a late leader payments stop, and that finding repeats its cause's parties.
-            let parties =
-                browser.read_text("[data-key=delta_breach] ul, [data-key=no_finality] ul");
+            let parties = browser.read_text("[data-key=delta_breach] ul");
             let rows = browser.read_text("#members");
             ["member-2", "member-3", "member-4"]
                 .iter()
