@@ -32,6 +32,7 @@ class UpgradeCampaign(ClearingCampaign):
         super().__init__(replace(scenario, program=old_program), directory, base_port)
         self._old_program, self._new_program = old_program, scenario.program
         self._file_count = 0
+        self._date_option = f"--business-date={self._network.get_time().date()}"
 
     def record_run(self) -> ClearingRecord:
         network = self._network
@@ -168,7 +169,7 @@ class UpgradeCampaign(ClearingCampaign):
 
     def _pay_file(self, index: int) -> None:
         def try_file() -> bool:
-            command = "pay-file", "payments.csv", f"--batch-id=FILE-{index}"
+            command = "pay-file", "payments.csv", f"--batch-id=FILE-{index}", self._date_option
             result = self._network.run_command(*command, client=_FILE_CLIENT)
             self._findings.counts[f"runs of files with exit code {result.returncode}"] += 1
             is_true = result.returncode in (0, _EXIT_UNKNOWN)
@@ -189,7 +190,8 @@ class UpgradeCampaign(ClearingCampaign):
     def _send_single_payment(self) -> tuple[str, str]:
         """Return the verified content of the payment's receipt, and the payee's balance."""
         run_command, path = self._network.require_success, f"{time.monotonic_ns()}.receipt"
-        run_command("pay", "--from=payer", "--to=payee", "--amount=12.50", "--reference=INV-1")
+        options = "--from=payer", "--to=payee", "--amount=12.50", "--reference=INV-1"
+        run_command("pay", *options, self._date_option)
         run_command("lookup", f"--member={MEMBERS[0]}", "--reference=INV-1", "--receipt", path)
         receipt = run_command("verify", "--genesis=genesis.toml", path)
         return receipt, self._read_balance("payee")
