@@ -158,6 +158,7 @@ Where the time goes in [0.6.0](where-the-time-goes.md) and in [0.7.0](where-the-
 - [Independent fault tests of the redesigns](fault-tests-of-0.6.0.md)
 - [Independent tests of the object store, of changes without a restart, and of the fixed deadlines](fault-tests-of-stores-and-changes.md)
 - [Independent check of the promises of 0.6.0](fault-tests-of-the-release.md)
+- [Independent check of the promises under protocol version 4](fault-tests-of-protocol-4.md)
 - [Independent check of the promises](promise-check.md)
 - [An independent attempt to get a double payment or a false status](payment-check.md)
 - [A second attempt, and the first test of instant payments](payment-check-2.md)
