@@ -99,7 +99,7 @@ impl Hub {
 pub enum HubList {
     /// There is no `hubs_file`, so each has all permissions.
     Everyone(Arc<Hub>),
-    /// By the result of [`compute_fingerprint`].
+    /// By the result of `compute_fingerprint`.
     Listed(HashMap<Digest, Arc<Hub>>),
 }
 
