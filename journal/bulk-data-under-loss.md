@@ -67,4 +67,4 @@ The 55 and the 45 are from a run in which the machine's own host was busy. So an
 
 **What failed.** `041a9225` ignored a loss, and made no restart, while the smoothed round trip was 20 ms above the shortest. It had 336, 76, 187, 122 and 78 late messages, so it gained nothing. The lossy runs beside it were slower, at 339 to 366 and 285 to 383. Why it did not help was not examined. It was removed.
 
-The remedy that is left is to raise a rate only as fast as control messages stay timely, since the queue builds up when a catch-up starts at the configured rate.
+My guess was that the queue builds up when a catch-up starts at the configured rate. It was the total limit, which grew past the capacity under a backlog. [Raising no rate while the delay rises](rate-control.md#late-messages-during-a-catch-up) then left 0 to 43 late messages.

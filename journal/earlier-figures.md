@@ -456,3 +456,74 @@ Each of these is one run.
 | `main-instant`, 75,000 a second | The final status took 846 at p50 and 9,527 at p99, and 1.6% timed out | p99 800 |
 | `main-feeds`, at `c48e4cbc` | A member's feed lagged 344 at p50 and 10,011 at p99 | p99 300 |
 | `target`, at `a34d524e` | At 250,000 a second, each second's commit p99 was 565 to 901, and execution fell 8 s behind. Of the burst of 550,000, about 400,000 were carried, and the whole run's p99 was 24,117 | p99 400, and 1,000 in the burst |
+
+## 0.7.0 on 64 hosts
+
+Each validator had a virtual machine with 8 AMD EPYC vCPUs and 32 GiB, and 25 more with 4 vCPUs ran the clients. The load is 150,000 payments a second from 30,000 connections, with Δ = 100 ms.
+The runs are from `e91bb905` unless stated, on CPUs with AVX-512 IFMA, each with a new seed. The [journal](hosts-at-the-release.md) has the phases, what limits each run, and which runs had a history check. **No commit target is met.**
+
+**These hosts were overloaded.** The hypervisor withheld 11 to 17% of the mean host's CPU time, which is its *steal*, and about 60% of the worst one's. A user-space tunnel between the hosts took further CPU time,
+and 1 to 5% of the control messages exceeded Δ. A host with a steal of 60% can hardly carry this load.
+
+The figures of 0.6.0 are from [another draw of hosts](hosts-at-0.6.0.md#the-runs-of-the-release), with a steal of 15 to 21%. Only [one table](#without-avx-512) has both versions on the same hosts.
+
+```sh
+vatrena-bench generate workloads/main.toml --duration-s 25 --seed 11 --with traffic.log_readers=1 --hosts hosts.txt --dir run --name "$NAME"    # on every host
+vatrena-bench host --dir run --name "$NAME" --start-at "$START" --embedded-nodes --leave-down --catch-up-timeout-s 10 --result "$NAME.json.gz"
+vatrena-bench merge *.json.gz --report report.json
+```
+
+### The main workload
+
+`main` ran for 25 s and for 120 s, and carried its whole load.
+
+| | 0.7.0 | 0.6.0 | Target |
+|---|---|---|---|
+| Commit p50 | 209; 211 | 247; 179; 225 | |
+| Commit p99 | **601; 482** | 557; 281; 521 | 300, and then 200 |
+| The median load host's commit p99 | 325; 411 | | |
+| Settle p99 | 743; 669 | 908; 400; 1,013 | 400 |
+| Cores of the median validator | 2.6; 2.7 | 3.3; 3.1; 3.2 | 2.0 |
+
+A payment waited about 19 ms for its batch to be sealed, 96 until a quorum held it, and 90 for its block to become final. The links set a floor of [about 130 plus five hops](packets-and-wake-ups.md) at p99.
+
+At [`df2a5d03`](speed-of-0.7.0.md), a validator executed a backlog at 950,000 payments a second with idle cores, and at 470,000 to 570,000 with a steal of 30%. The target is 600,000.
+
+### Faults
+
+In `main-crash`, the leader crashed at 5 s, and 31 validators were down from 11 s to the end at 32 s. In `main-byzantine`, 30 validators lied from 5 s on, and the leader joined them at 19 of 30 s.
+With 31 faulty, every certificate needs all 33 others, so the slowest host [sets the pace](bare-quorum.md). Every payment of 0.7.0's runs settled.
+
+| Workload | Version | Committed a second | Commit p99 | Target p99 |
+|---|---|---|---|---|
+| `main-crash` | 0.7.0 | 149,830; 149,895; 106,447 | **1,397; 1,456; 11,305** | 500 |
+| | 0.6.0 | 128,915 | A third of the payments did not settle | |
+| `main-byzantine` | 0.7.0 | 149,851; 149,941; 149,891 | **1,188; 864; 674** | 600 |
+| | 0.6.0 | 149,872; 103,970; 121,368 | 995; 27,591; 13,279 | |
+
+In the third run of `main-crash`, settlement stopped for 11 s, while a survivor with a steal of 62% caught up. `main-slow-crash`, `main-leaders` and `main-unshared` have no run of this version.
+
+These ran once each at `4ecfd56c`:
+
+| Workload | Commit p99 | Result |
+|---|---|---|
+| `main-restarts`, at 144,000 a second | 761 | All settled. 13 of 18 million payments took over 3 s, and the longest 3.4 s |
+| `main-outage` | 15,344 | All settled. The backlog drained at about 300,000 a second, and the p99 was then 272 to 313 |
+| `main-slow-survivor` | Not measured | A survivor with a steal of 48 to 62% held the ledger at a quarter to three quarters of the load, so the clients' backlog grew until the end |
+
+![Commit latency per second in a run of main-crash of 0.6.0, at 75,000 a second](../docs/images/fault-timeline.svg)
+
+### Without AVX-512
+
+Signatures then take 2.4 to 2.8 cores, and 150,000 payments a second are the hosts' capacity. These are [three alternating pairs](speed-of-0.7.0.md) on the same hosts. That build also has [a rule for full uplinks](saturated-uplinks.md) that 0.7.0 lacks.
+
+| | `2c9b3b40` | 0.6.0 |
+|---|---|---|
+| `main`: commit p50 | 479; 748; 305 | 1,539; 1,217; 1,223 |
+| Commit p99 | 1,339; 2,200; 1,551 | 3,844; 2,925; 3,217 |
+| The median load host's p99 | 1,335; 2,186; 1,532 | 2,516; 2,420; 2,300 |
+| Settle p99 | 2,179; 3,346; 2,310 | 8,905; 7,926; 7,283 |
+| `main-byzantine` at 75,000 a second: commit p99 | 497; 759; 1,844 | 552; 868; 530 |
+| Cores of the median correct validator | 3.0; 2.9; 3.2 | 3.5; 3.5; 3.5 |
+
+On 8 vCPUs without AVX-512, `capacity` of `6b698131` carried 381,000, 463,000 and 380,000 payments a second, alternately with 398,000, 380,000 and 314,000 for 0.6.0. A payment took 17.5, 16.8 and 20.7 µs, against 19.7, 18.2 and 24.4.

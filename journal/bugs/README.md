@@ -18,7 +18,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 10 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 54 |
-| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 29 |
+| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 30 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 57 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 74 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 39 |
@@ -650,6 +650,7 @@ See [the lease](../freshness-lease.md).
 - [The time of a denial could show that a sequence was used](bug-denial-time-shows-receipt.md)
 - [`feed --follow` did not end after a revocation while a follower was down](bug-follow-outlives-revocation.md)
 - [Any credential learned the used sequences of other members](bug-forgotten-sequence-scope.md)
+- [The gateway skipped a revocation list that it could not parse](bug-gateway-skips-revocation-list.md)
 - [The gateway paid for an expired hub certificate](bug-gateway-expired-hub-certificate-pays.md)
 - [An id window hid a pending key from a client with the scope `submit`](bug-id-window-hides-pending-key.md)
 - [An id window kept a suspended member's customers from paying](bug-id-window-stops-suspended-members-customers.md)
